@@ -1,7 +1,9 @@
 """Times small uploads while large tables are computed, archived and deleted, one after another."""
 
 import argparse
+import contextlib
 import itertools
+import os
 import random
 import secrets
 import threading
@@ -10,8 +12,8 @@ from collections import deque
 from concurrent.futures import ThreadPoolExecutor
 
 import kinmul
-from benchmarks import options
-from benchmarks.cohorts import Cohort, Population, wrong_entries
+from benchmarks import nodes, options
+from benchmarks.cohorts import Cohort, Population, founders, wrong_entries
 from benchmarks.on_kinmul import open_kinmul
 from benchmarks.results import percentile
 
@@ -42,20 +44,30 @@ def keep_busy(
     return seconds
 
 
+def confine(some: list[nodes.Node], cores: int) -> None:
+    for thread in (thread for process in nodes.processes(some) for thread in process.threads()):
+        with contextlib.suppress(ProcessLookupError):
+            os.sched_setaffinity(thread.id, sorted(os.sched_getaffinity(0))[:cores])
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m benchmarks.busy_store", description=__doc__)
     options.add_cluster(parser, workers=8)
     options.add_data(parser)
     add = parser.add_argument
     add("--large", type=int, default=40_000, help="samples on each side of a large table")
-    add("--small", type=int, default=2_000, help="samples of an upload")
+    add("--small", type=int, default=2_000, help="samples of an upload, at 60,000 markers")
     add("--keep-tables", type=int, default=3, help="with enough of them nothing is compacted")
     add("--seconds", type=float, default=120)
     add("--every", type=float, default=4, help="seconds from one upload's end to the next")
+    add("--store-cores", type=int, help="confines a local store to so many, which makes it the bottleneck")
     asked = parser.parse_args()
     population, seeds = Population(asked.markers, asked.values), itertools.count(secrets.randbits(30))
+    founders(Population(60_000))
     started, end, uploads = threading.Event(), threading.Event(), []
     with open_kinmul(asked) as service, ThreadPoolExecutor(1) as thread:
+        if asked.store_cores:
+            confine([node for node in service.nodes if node.role == "store"], asked.store_cores)
         client, pair = service.administrator, [Cohort(population, asked.large, (next(seeds),)) for _ in "ab"]
         busy = thread.submit(keep_busy, client, pair, asked.keep_tables, started, end)
         try:
@@ -64,7 +76,7 @@ def main() -> None:
             while time.monotonic() < until and not busy.done():
                 time.sleep(asked.every * random.uniform(0.5, 1.5))
                 began = time.monotonic()
-                client.upload(Cohort(population, asked.small, (next(seeds),)))
+                client.upload(Cohort(Population(60_000), asked.small, (next(seeds),)))
                 uploads.append(time.monotonic() - began)
         finally:
             end.set()

@@ -6,6 +6,7 @@ sum of three entries of the founders' own small tables. Nothing here uses kinmul
 """
 
 import itertools
+from collections import defaultdict
 from dataclasses import dataclass
 from functools import cache, cached_property
 from typing import Literal
@@ -116,3 +117,25 @@ def wrong_entries(block: NDArray, a: Cohort, b: Cohort, rows: slice, columns: sl
         expected = sum(table[down].take(across, axis=1, mode="wrap") for table, down, across in terms)
         wrong += int(np.count_nonzero(block[band] != expected))
     return wrong
+
+
+def least_of_relatives(population: Population) -> int:
+    """An entry this large needs two samples that have two chromosomes from the same founders."""
+    tables = founder_tables(population)
+    apart = [int(table[~np.eye(FOUNDERS, dtype=bool)].max()) for table in tables]
+    return 1 + sum(apart) + max(int(table.max()) - own for table, own in zip(tables, apart, strict=True))
+
+
+def relatives(a: Cohort, b: Cohort) -> set[tuple[int, int, int]]:
+    """Row, column and value of every entry of A·Bᵀ from `least_of_relatives` up: three in a million."""
+    pairs = []
+    for one, other in itertools.combinations(range(CHROMOSOMES), 2):
+        left, right = ((side.ancestry[one] * FOUNDERS + side.ancestry[other]).tolist() for side in (a, b))
+        families = defaultdict(list)
+        for column, family in enumerate(right):
+            families[family].append(column)
+        pairs += [(row, column) for row, family in enumerate(left) for column in families.get(family, ())]
+    rows, columns = np.array(pairs, np.intp).reshape(-1, 2).T
+    terms = zip(founder_tables(a.population), a.ancestry[:, rows], b.ancestry[:, columns], strict=True)
+    entries = np.stack([rows, columns, sum(table[down, across] for table, down, across in terms)], axis=1)
+    return set(map(tuple, entries[entries[:, 2] >= least_of_relatives(a.population)].tolist()))

@@ -4,6 +4,7 @@
     pairs       a .bed file with missing calls to its related pairs, beside plink2
     vcf-pairs   the same from a vcf.gz
     pca         a .bed file of three populations to ten components, beside plink2 --pca approx
+    pc-relate   that file and two components to related pairs, beside sgkit, which --sgkit names
 
 Both get the cores that this process may use, so pin it with taskset. Each round has new genotypes of common
 variants, and the two answers must agree. It imports nothing of kinmul, so --kinmul may be of any version.
@@ -26,12 +27,26 @@ from pathlib import Path
 import numpy as np
 
 CORES = len(os.sched_getaffinity(0))
-SAMPLES = {"table": 16_000, "pairs": 30_000, "vcf-pairs": 30_000, "pca": 20_000}
+SAMPLES = {"table": 16_000, "pairs": 30_000, "vcf-pairs": 30_000, "pca": 20_000, "pc-relate": 20_000}
 STEP = 256  # markers that are drawn at a time
 NUMPY = """
 import bed_reader, numpy
 a, b = (bed_reader.open_bed(name).read(dtype="float32") for name in ("a.bed", "b.bed"))
 numpy.save("theirs.npy", a @ b.T)
+"""
+# Only the blocks on and above the diagonal are computed, and each is thinned at once.
+SGKIT = """
+import sys, dask, numpy, sgkit, sgkit.io.plink, threadpoolctl
+least, markers, side = float(sys.argv[1]), int(sys.argv[2]), int(sys.argv[3])
+data = sgkit.io.plink.read_plink(path="a", bim_sep=" ", chunks=(markers, side, 2))
+data["sample_pca_projection"] = ("samples", "components"), numpy.loadtxt("a.eigenvec", usecols=(2, 3))
+phi = sgkit.pc_relate(data.chunk(samples=side), merge=False).pc_relate_phi.data.to_delayed()
+def thin(block, top, left):
+    rows, columns = numpy.nonzero(numpy.triu(block >= least, top - left + 1))
+    return numpy.column_stack([rows + top, columns + left, block[rows, columns]])
+blocks = [dask.delayed(thin)(phi[i, j], i * side, j * side) for i, j in zip(*numpy.triu_indices(len(phi)))]
+threadpoolctl.threadpool_limits(1)
+numpy.savetxt("theirs", numpy.unique(numpy.vstack(dask.compute(*blocks)), axis=0))
 """
 # Left to itself, OpenBLAS chooses its best kernel.
 ENVIRONMENT = {k: v for k, v in os.environ.items() if k not in ("OPENBLAS_CORETYPE", "OPENBLAS_L2_SIZE")}
@@ -104,6 +119,28 @@ class Race:
             raise SystemExit("the components differ")
         return ours, theirs
 
+    def pc_relate(self, samples: int, seed: int) -> tuple[float, float]:
+        """Both are given the populations as components, and everybody trains, as always in sgkit."""
+        options, folder = self._options, self._folder
+        write_bed(folder / "a.bed", samples, options.markers, options.missing, seed, drift=40)
+        lines = (f"0 a{row} {row // 100 % 3 % 2} {row // 100 % 3 // 2}\n" for row in range(samples))
+        (folder / "a.eigenvec").write_text("".join(lines))
+        command = "kinship", "a.bed", "--method", "pc-relate", "--missing", "pairwise", "--min", options.min
+        ours = self._time_kinmul(*command, "--pcs", "a.eigenvec", "--train", "a.eigenvec", "-o", "ours")
+        theirs, _ = self._run(options.sgkit, "-c", SGKIT, options.min, *options.sgkit_chunks)
+        lines = (line.replace("a", "") for line in (folder / "ours").read_text().splitlines())
+        first = (folder / "ours").read_text().startswith("#FID")
+        found, expected = (
+            np.loadtxt(lines, usecols=(first + 0, 2 * first + 1, -2)),
+            np.loadtxt(folder / "theirs"),
+        )
+        if found.shape != expected.shape or np.abs(found - expected).max() > 1e-4:
+            raise SystemExit("the pairs differ")
+        write_bed(folder / "a.bed", samples, options.markers, options.missing, 1000 + seed, drift=40)
+        whole, gap = self._time_kinmul(*command, "-o", "whole"), np.abs(found - expected).max()
+        print(f"  they differ by at most {gap:.1e}; with no options kinmul takes {whole:.2f} s")
+        return ours, theirs
+
     def _time_kinmul(self, *words: object) -> float:
         """Prints where the time went. Afterwards the service is idle and empty again."""
         os.sync()
@@ -168,6 +205,10 @@ def main(argv: Sequence[str] | None = None) -> None:
     parser.add_argument("--kinmul", type=os.path.abspath, default=Path(sys.executable).with_name("kinmul"))
     parser.add_argument("--plink2", default="plink2")
     parser.add_argument("--plink2-memory", type=int, default=16_000, help="megabytes")
+    parser.add_argument(
+        "--sgkit", default=sys.executable, help="a Python with sgkit[plink] and threadpoolctl"
+    )
+    parser.add_argument("--sgkit-chunks", type=int, nargs=2, default=[5000, 2000], help="markers and samples")
     options, medians = parser.parse_args(argv), []
     with tempfile.TemporaryDirectory() as folder:
         os.chmod(folder, 0o755)  # under root, the ledger runs as another user
@@ -178,11 +219,15 @@ def main(argv: Sequence[str] | None = None) -> None:
 
 
 def _rounds(case: str, options: argparse.Namespace, service: dict[str, str]) -> str:
-    samples, peer, times = options.samples or SAMPLES[case], "numpy" if case == "table" else "plink2", []
+    samples, peer, times = (
+        options.samples or SAMPLES[case],
+        {"table": "numpy", "pc-relate": "sgkit"}.get(case, "plink2"),
+        [],
+    )
     for seed in range(options.rounds):
         with tempfile.TemporaryDirectory() as folder:
             race = Race(options, Path(folder), service)
-            own = {"table": race.table, "pca": race.pca}.get(case)
+            own = {"table": race.table, "pca": race.pca, "pc-relate": race.pc_relate}.get(case)
             times.append(own(samples, seed) if own else race.pairs(samples, seed, vcf=case != "pairs"))
         print(
             f"{case}: kinmul {times[-1][0]:.2f} s, {peer} {times[-1][1]:.2f} s, the same answer", flush=True

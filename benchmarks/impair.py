@@ -1,12 +1,14 @@
-"""Parents one machine's worker nodes, impairs them all together on schedule, and logs the machine's load.
+"""Impairs one machine's workers on schedule, and logs the machine's load.
 
 Every machine derives the same schedule from the same arguments, so the machines need only a common clock.
-In the command, {machine} and {slot} stand for this machine's index and the node's index on it. Options may
-be kept in a file named as @FILE; SIGHUP reads the schedule from it again, and the nodes keep their caches.
+It signals only the node that --pid names, or the nodes that it starts with the command. In that, {machine}
+and {slot} stand for this machine's index and the node's index on it. Options may be kept in a file named as
+@FILE; SIGHUP reads the schedule from it again, and the nodes keep their caches.
 """
 
 import argparse
 import contextlib
+import dataclasses
 import json
 import queue
 import signal
@@ -28,26 +30,41 @@ def arguments(argv: Sequence[str] | None) -> argparse.Namespace:
     add = parser.add_argument
     add("--machine", type=int, required=True, help="this machine's index, from 0")
     add("--machines", type=int, required=True)
+    add("--workers", type=int, help="of each node, to impair them one by one, and not whole machines")
+    add("--pid", type=int, help="of a running node, which is left running after the last spell")
     add("--nodes", type=int, default=1, help="copies of the command to run")
     add("--seed", type=int, default=1)
-    add("--share", type=float, default=spells.SHARE, help="of the machines, impaired at any moment")
+    add("--share", type=float, default=spells.SHARE, help="of the pool, impaired at any moment")
     add("--impair", type=span, action="append", default=[], metavar="FROM:TO", help="Unix times; may repeat")
     add("--freeze", type=span, action="append", default=[], metavar="FROM:TO", help="pauses the rack")
     add("--rack", type=span, default=(0, 0), metavar="FIRST:END", help="its machines, END not included")
     add("--until", type=float, default=float("inf"), help="Unix time to stop at; SIGTERM stops it too")
     add("--logs", type=Path, required=True, help="folder for the nodes' output and load-MACHINE.jsonl")
     add("--every", type=float, default=5, help="seconds between lines of the load log")
-    add("command", nargs="+", help="after --")
-    return parser.parse_args(argv)
+    add("command", nargs="*", help="after --")
+    options = parser.parse_args(argv)
+    if bool(options.pid) == bool(options.command):
+        parser.error("give either --pid or a command")
+    if options.pid and options.until == float("inf"):
+        options.until = max((end for _, end in options.impair + options.freeze), default=options.until)
+    return options
 
 
 def schedule(options: argparse.Namespace) -> list[spells.Spell]:
-    planned = []
+    planned, each = [], options.workers * options.nodes if options.workers else 1
     for window in options.impair:
-        planned += spells.changing(options.machines, options.share, options.seed, *window)
+        planned += spells.changing(options.machines * each, options.share, options.seed, *window)
     for window in options.freeze:
-        planned = spells.frozen(planned, range(*map(int, options.rack)), *window)
+        planned = spells.frozen(planned, range(*(int(end) * each for end in options.rack)), *window)
     return planned
+
+
+def victims(options: argparse.Namespace, mine: Sequence[Node]) -> dict[int, Sequence[Node] | nodes.Worker]:
+    """This machine's, by their numbers in the schedule."""
+    if not (count := options.workers):
+        return {options.machine: mine}
+    workers = [nodes.Worker(node, slot, count) for node in mine for slot in range(count)]
+    return dict(enumerate(workers, options.machine * len(workers)))
 
 
 def peak_bytes(tree: list[psutil.Process]) -> int:
@@ -84,11 +101,22 @@ def start(options: argparse.Namespace, slot: int) -> Node:
     return Node("worker", argv, options.logs / f"node-{machine}-{slot}.log")
 
 
+def adopt(options: argparse.Namespace) -> Node:
+    process = psutil.Process(options.pid)
+    log = options.logs / f"node-{options.machine}.log"
+    return Node(
+        "worker", process.cmdline(), log, pid=process.pid, environment=process.environ(), cwd=process.cwd()
+    )
+
+
 def follow(options: argparse.Namespace, mine: Sequence[Node], signals: queue.SimpleQueue[int]) -> int | None:
     """Carries out the schedule until `--until`, or until a signal, which it returns."""
+    planned, own = schedule(options), victims(options, mine)
+    with (options.logs / f"spells-{options.machine}.jsonl").open("a") as log:
+        log.writelines(json.dumps(dataclasses.asdict(s)) + "\n" for s in planned if s.machine in own)
     with (
         (options.logs / f"load-{options.machine}.jsonl").open("a") as log,
-        nodes.impairing({options.machine: mine}, schedule(options)),
+        nodes.impairing(own, planned),
     ):
         while (left_s := options.until - time.time()) > 0:
             print(json.dumps(load(mine), separators=(",", ":")), file=log, flush=True)
@@ -103,12 +131,13 @@ def main(argv: Sequence[str] | None = None) -> None:
     signals: queue.SimpleQueue[int] = queue.SimpleQueue()
     for number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
         signal.signal(number, lambda received, _: signals.put(received))
-    mine = [start(options, slot) for slot in range(options.nodes)]
+    mine = [adopt(options)] if options.pid else [start(options, slot) for slot in range(options.nodes)]
     try:
         while follow(arguments(argv), mine, signals) == signal.SIGHUP:
             pass
     finally:
-        nodes.stop(mine)
+        if not options.pid:
+            nodes.stop(mine)
 
 
 if __name__ == "__main__":

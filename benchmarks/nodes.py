@@ -30,10 +30,11 @@ class Node:
         *,
         pid: int | None = None,
         environment: Mapping[str, str] | None = None,
+        cwd: str | None = None,
     ) -> None:
         self.role = role
         self.exits = 0  # that nobody here caused
-        self._argv, self._log, self._environment = argv, log, environment
+        self._argv, self._log, self._environment, self._cwd = argv, log, environment, cwd
         self._child: subprocess.Popen | None = None
         self._spent_s = self._living_s = 0.0  # CPU of past lives, and of this one when last seen
         self._lock = threading.Lock()
@@ -79,9 +80,31 @@ class Node:
                 stdout=log,
                 stderr=log,
                 env=self._environment,
+                cwd=self._cwd,
                 start_new_session=True,
             )
         return psutil.Process(self._child.pid)
+
+
+class Worker:
+    """One of the `count` workers of a `kinmul node worker`, through the restarts that Ray gives it."""
+
+    def __init__(self, node: Node, slot: int, count: int) -> None:
+        self._node, self._slot, self._count = node, slot, count
+        self._ports: dict[psutil.Process, int] = {}
+
+    def processes(self) -> list[psutil.Process]:
+        """Its process, once that serves. Workers have consecutive ports, below those that Ray gives them."""
+        found = []
+        for process in processes([self._node]):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                if process not in self._ports and process.name().startswith("ray::Worker"):
+                    ports = {each.laddr.port for each in process.net_connections("tcp") if not each.raddr}
+                    if len(ports) > 1:
+                        self._ports[process] = min(ports)
+                if process in self._ports and self._ports[process] % self._count == self._slot:
+                    found.append(process)
+        return found
 
 
 def trees(nodes: Sequence[Node]) -> list[list[psutil.Process]]:
@@ -139,13 +162,15 @@ def free_port() -> int:
 
 
 @contextlib.contextmanager
-def impairing(machines: Mapping[int, Sequence[Node]], spells: Sequence[Spell]) -> Iterator[None]:
+def impairing(machines: Mapping[int, Sequence[Node] | Worker], spells: Sequence[Spell]) -> Iterator[None]:
     """Carries out the spells, and restarts nodes that exit, as systemd would. Leaves all of them running."""
     over = threading.Event()
-    threads = [
-        threading.Thread(target=_Machine(nodes, over).live, args=([s for s in spells if s.machine == index],))
-        for index, nodes in machines.items()
-    ]
+    threads = []
+    for index, each in machines.items():
+        victim = _LoneWorker(each, over) if isinstance(each, Worker) else _Machine(each, over)
+        threads.append(
+            threading.Thread(target=victim.live, args=([s for s in spells if s.machine == index],))
+        )
     for thread in threads:
         thread.start()
     try:
@@ -170,6 +195,9 @@ class _Machine:
                 suffer[spell.impairment](spell)
         self._watch(float("inf"))
 
+    def _processes(self) -> list[psutil.Process]:
+        return processes(self._nodes)
+
     def _before(self, moment: float) -> bool:
         return time.time() < moment and not self._over.is_set()
 
@@ -189,22 +217,22 @@ class _Machine:
 
     def _pause(self, spell: Spell) -> None:
         for _ in range(2):  # the second pass catches a child forked during the first
-            send(processes(self._nodes), signal.SIGSTOP)
+            send(self._processes(), signal.SIGSTOP)
         self._wait(spell.end)
-        send(processes(self._nodes), signal.SIGCONT)
+        send(self._processes(), signal.SIGCONT)
 
     def _slow(self, spell: Spell) -> None:
         while self._before(spell.end):
             # The trees are listed while the machine is stopped, or the listing would be time to run in.
             self._revive()
-            targets, stale = processes(self._nodes), min(spell.end, time.time() + 5 * _WATCH_S)
+            targets, stale = self._processes(), min(spell.end, time.time() + 5 * _WATCH_S)
             while self._before(stale):
                 send(targets, signal.SIGCONT)
                 began = time.time()
                 time.sleep(_SLICE_S)
                 send(targets, signal.SIGSTOP)
                 self._wait(min(spell.end, began + (time.time() - began) * spell.slowdown))
-        send(processes(self._nodes), signal.SIGCONT)
+        send(self._processes(), signal.SIGCONT)
 
     def _reboot(self, spell: Spell) -> None:
         for node in self._nodes:
@@ -212,3 +240,21 @@ class _Machine:
         self._wait(spell.end)
         for node in self._nodes:
             node.restart()
+
+
+class _LoneWorker(_Machine):
+    """A worker that is impaired while the others of its node go on."""
+
+    def __init__(self, worker: Worker, over: threading.Event) -> None:
+        super().__init__([], over)
+        self._worker = worker
+
+    def _processes(self) -> list[psutil.Process]:
+        return self._worker.processes()
+
+    def _reboot(self, spell: Spell) -> None:
+        """Ray starts a successor at once, so that one is paused for the rest of the spell."""
+        send(killed := self._processes(), signal.SIGKILL)
+        while self._before(spell.end) and set(self._processes()) <= set(killed):
+            self._wait(time.time() + 0.2)
+        self._pause(spell)

@@ -62,9 +62,6 @@ class Dask:
     def upload(self, user: str, cohort: Cohort, name: str | None = None) -> Uploaded:
         return Uploaded(cohort, None)
 
-    def await_upload(self, user: str, cohort: Cohort, name: str) -> Uploaded:
-        return self.upload(user, cohort)
-
     def multiply(
         self, user: str, a: Uploaded, b: Uploaded, timeout_s: float, options: Mapping[str, Any]
     ) -> Answer:
@@ -79,9 +76,6 @@ class Dask:
         tiles = self._client.map(_tile, blocks, a=a.cohort, b=b.cohort, key=keys, priority=-n * m)
         wait(tiles, timeout=timeout_s)
         return Answer(a.cohort, b.cohort, (blocks, tiles, [], f"dask {down}x{across}"))
-
-    def await_archive(self, answer: Answer, timeout_s: float) -> None:
-        """Dask has no store."""
 
     def describe(self, answer: Answer) -> dict[str, Any]:
         cpu_s = sum(seconds for _, seconds in self._verdicts(answer))

@@ -45,16 +45,6 @@ class Kinmul:
     def upload(self, user: str, cohort: Cohort, name: str | None = None) -> Uploaded:
         return Uploaded(cohort, _client(self.url, self._tokens[user]).upload(cohort, name=name, shared=True))
 
-    def await_upload(self, user: str, cohort: Cohort, name: str) -> Uploaded:
-        client, deadline = _client(self.url, self._tokens[user]), time.monotonic() + _START_S
-        while True:
-            try:
-                return Uploaded(cohort, client.cohort(name))
-            except kinmul.Refused:
-                if time.monotonic() > deadline:
-                    raise
-                time.sleep(1)
-
     def multiply(
         self, user: str, a: Uploaded, b: Uploaded, timeout_s: float, options: Mapping[str, Any]
     ) -> Answer:
@@ -66,9 +56,6 @@ class Kinmul:
             job.cancel()
             raise
         return Answer(a.cohort, b.cohort, (job, table, token))
-
-    def await_archive(self, answer: Answer, timeout_s: float) -> None:
-        answer.handle[0].wait(timeout_s, archived=True)
 
     def describe(self, answer: Answer) -> dict[str, Any]:
         report = answer.handle[0].report()
@@ -86,9 +73,6 @@ class Kinmul:
         return {
             name: statistics.median(getattr(each, name) for each in workers) for name in ("cores", "rate")
         }
-
-    def timeline(self, answer: Answer) -> list[Any]:
-        return [list(span.model_dump().values()) for span in answer.handle[0].timeline()]
 
     def wrong_entries(self, answer: Answer, most: float = math.inf) -> int:
         job, table, token = answer.handle
@@ -128,6 +112,7 @@ def _up(directory: Path, options: argparse.Namespace) -> Iterator[tuple[str, str
     argv = [str(Path(sys.executable).with_name("kinmul")), "up", "--dir", str(directory)]
     argv += ["--workers", str(options.workers), "--coordinators", str(options.coordinators)]
     argv += ["--worker-nodes", str(max(1, min(options.workers, 40)))]  # a node is what a spell impairs
+    argv += ["--replicated"] * options.replicated
     argv += [word for setting in options.set for word in ("--set", setting)]
     log, listing = directory / "up.log", directory / "cluster.json"
     up, local = Node("up", argv, log), []

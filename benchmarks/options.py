@@ -38,6 +38,7 @@ def add_cluster(parser: argparse.ArgumentParser, *, workers: int) -> None:
     add = parser.add_argument_group("cluster").add_argument
     add("--workers", type=int, default=workers, help="to start on this machine, unless attaching")
     add("--coordinators", type=int, default=1)
+    add("--replicated", action="store_true", help="with Ceph, and two or three nodes of each role")
     add("--set", action="append", default=[], metavar="KEY=VALUE", help="passed to kinmul up")
     add("--scratch", help="where local clusters keep their folders")
     add("--keep", action="store_true", help="keep those folders, for their logs")

@@ -1,165 +1,143 @@
-"""Plays requests in an open loop: each starts when it is due, however late the others are."""
+"""Plays requests in an open loop: each starts when it is due, however late the others are.
 
-import json
-import math
-import threading
+Each job is timed in a process of its own. This one only hands the jobs out, and checks their answers.
+"""
+
+import argparse
+import multiprocessing
+import secrets
 import time
 import zlib
-from collections import Counter, defaultdict
-from collections.abc import Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Sequence
+from concurrent.futures import Future, ProcessPoolExecutor, ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
-from typing import Any
 
+from benchmarks import cohorts, options, researcher
 from benchmarks.cohorts import Cohort, Population
+from benchmarks.on_kinmul import Kinmul
+from benchmarks.researcher import Order, Read, Side
 from benchmarks.results import OK, Outcome
-from benchmarks.service import Answer, Service, Uploaded, say
+from benchmarks.service import say
 from benchmarks.workload import JobRequest, Source
 
 _UPLOADS_AT_ONCE = 4
-_CHECKS_AT_ONCE = 32
+_EARLY_S = 0.5  # by which a process gets its job
+
+Started = tuple[Order, Future[tuple[Outcome, Read | None]]]
 
 
 class Replay:
-    """`name` seeds the genotypes and names the users, so a new name brings a used cluster new data."""
+    def __init__(self, service: Kinmul, asked: argparse.Namespace) -> None:
+        self._service, self._asked = service, asked
+        self._population, self._run = Population(asked.markers, asked.values), f"run{secrets.token_hex(4)}"
+        self._minimum = cohorts.least_of_relatives(self._population)
+        self._tokens: dict[int, str] = {}
+        context = multiprocessing.get_context("forkserver")
+        context.set_forkserver_preload([researcher.__name__])
+        founders = researcher.pack_founders(self._population)
+        self._clients = ProcessPoolExecutor(asked.clients, context, researcher.start, (founders,))
 
-    def __init__(
-        self,
-        service: Service,
-        requests: Sequence[JobRequest],
-        name: str,
-        population: Population,
-        scale: float,
-    ) -> None:
-        self._service, self._requests, self._name = service, requests, name
-        self._population, self._scale = population, scale
-        self._uploaded: dict[Source, Uploaded] = {}
-        self._shared: set[Source] = set()
-        self._upload_locks: dict[Source, threading.Lock] = defaultdict(threading.Lock)
-        self._wanted = Counter(request.pair for request in requests)
-        self._kept: list[Answer] = []  # for a repeat to find
-        self._checks = ThreadPoolExecutor(_CHECKS_AT_ONCE)
-        self._may_check = threading.Event()
-        self.outcomes: list[Outcome] = []
-        self.uploads: list[tuple[int, float]] = []  # samples and seconds
-        self.time_archive = False
-        self.most_read = math.inf  # entries of one table
-        self.timelines: Path | None = None  # a folder for them
+    def close(self) -> None:
+        """Erases this run's users, with all that they have left."""
+        self._clients.shutdown(wait=False, cancel_futures=True)
 
-    def prepare(self) -> None:
-        for user in {request.user for request in self._requests}:
-            self._service.enrol(self._user(user))
-        stock = {source: o.user for o in self._requests for source in (o.a, o.b) if source.stocked}
-        samples = sum(self._cohort(source).samples for source in stock)
-        say(f"uploading {len(stock)} cohorts, {samples * self._population.markers / 4e9:.2f} GB packed")
-        with ThreadPoolExecutor(_UPLOADS_AT_ONCE) as uploads:
-            list(uploads.map(self._upload, stock.values(), stock))
+        def erase(user: int) -> None:
+            self._service.administrator.revoke_user(self._user(user))
+            self._service.administrator.erase_user(self._user(user))
 
-    def prepare_with_others(self, everything: Sequence[JobRequest], index: int, count: int) -> None:
-        """Several drivers each upload a part of the stock, and find the rest by name. None deletes it."""
-        for user in {request.user for request in self._requests}:
-            self._service.enrol(self._user(user))
-        stock = sorted(
-            {s for o in everything for s in o.pair if s.stocked}, key=lambda s: (s.samples, s.number)
-        )
+        with ThreadPoolExecutor(_UPLOADS_AT_ONCE) as threads:
+            list(threads.map(erase, self._tokens))
 
-        def obtain(source: Source, *, mine: bool) -> None:
-            user, name = self._user(self._requests[0].user), f"{self._name}-stock-{source.number}"
-            how = self._service.upload if mine else self._service.await_upload
-            self._uploaded[source] = how(user, self._cohort(source), name)
+    def stock(self, requests: Sequence[JobRequest]) -> list[str]:
+        """Uploads this driver's part of the stock, waits for the others', and returns the cohorts' IDs."""
+        sources = {source.samples: source for each in requests for source in each.pair if source.stocked}
+        sides = [self._side(sources[samples], "") for samples in sorted(sources, reverse=True)]
+        (index, count), began, service = self._asked.shard, time.time(), self._service
+        upload = partial(self._clients.submit, researcher.stock, service.url, service.token)
+        with ThreadPoolExecutor(_UPLOADS_AT_ONCE) as threads:
+            sent = sum(threads.map(lambda side: upload(side).result(), sides[index::count]))
+        say(f"{len(sides)} cohorts in stock; sent {sent / 1e9:.2f} GB in {time.time() - began:.1f} s")
+        deadline = time.time() + self._asked.timeout
+        return [researcher.await_cohort(service.administrator, side.name, deadline) for side in sides]
 
-        with ThreadPoolExecutor(_UPLOADS_AT_ONCE) as uploads:
-            list(uploads.map(partial(obtain, mine=True), stock[::-1][index::count]))
-            list(uploads.map(partial(obtain, mine=False), set(stock) - self._uploaded.keys()))
-        self._shared = set(stock)
+    def enrol(self, users: Sequence[int]) -> None:
+        """Also runs a tiny job in each process, so that no timed one waits for Python's imports."""
+        with ThreadPoolExecutor(_UPLOADS_AT_ONCE) as threads:
+            tokens = threads.map(self._service.administrator.add_user, map(self._user, users))
+            self._tokens.update(zip(users, tokens, strict=True))
+        list(self._clients.map(time.sleep, [1] * self._asked.clients))  # starts them all
+        due, started = time.time() + _EARLY_S, []
+        for number in range(self._asked.clients):
+            side = Side(Cohort(self._population, 64, (number,)), f"{self._run}-{number}", is_new=True)
+            token = self._tokens[users[number % len(users)]]
+            order = Order(self._service.url, token, due, side, side, None, {}, self._asked.timeout)
+            started.append(self._start(order, Outcome(0, 0, "warm-up", "small", 64, 64, 0)))
+        self.check(started)
 
-    def play(self, start: float, timeout_s: float, options: Mapping[str, Any], *, check_now: bool) -> None:
-        """Returns when every job has ended. `start` is a Unix time."""
-        if check_now:
-            self._may_check.set()
-        threads = []
-        for request in self._requests:
-            time.sleep(max(0.0, start + request.at - time.time()))
-            arguments = (request, start + request.at, timeout_s, options)
-            threads.append(threading.Thread(target=self._run, args=arguments, daemon=True))
-            threads[-1].start()
-        for thread in threads:
-            thread.join()
+    def play(self, requests: Sequence[JobRequest], start: float, phase: str, system: str) -> list[Started]:
+        """Returns once the last job has started. `start` is a Unix time."""
+        asked, started, brought = self._asked, [], set[Source]()
+        records: Path | None = asked.out and asked.out / phase
+        if records:
+            records.mkdir(parents=True, exist_ok=True)
+        for request in requests:
+            new = {source for source in request.pair if not source.stocked} - brought
+            brought |= new
+            a, b = (self._side(source, phase, is_new=source in new) for source in (request.a, request.b))
+            is_sparse = request.a.samples * request.b.samples > asked.most_dense
+            order = Order(
+                self._service.url,
+                self._tokens[request.user],
+                start + request.at,
+                a,
+                b,
+                minimum=self._minimum if is_sparse else None,
+                options=options.for_submit(system),
+                timeout_s=asked.timeout,
+                archived=asked.archived,
+                record=records and records / f"{request.at:07.3f}-{len(started)}.json",
+                slow=asked.slow,
+            )
+            shape = a.cohort.samples, b.cohort.samples
+            outcome = Outcome(round(request.at, 3), request.user, request.kind, request.size_class, *shape, 0)
+            outcome.sparse = is_sparse
+            time.sleep(max(0.0, order.due - _EARLY_S - time.time()))
+            started.append(self._start(order, outcome))
+        return started
 
-    def finish_checks(self) -> None:
-        self._may_check.set()
-        self._checks.shutdown()
+    def check(self, started: Sequence[Started]) -> list[Outcome]:
+        """Waits for the jobs, and compares what they read with the truth."""
+        outcomes = []
+        for order, future in started:
+            outcome, read = future.result()
+            if read:
+                wrong = wrong_entries(order, read)
+                outcome.verdict = f"WRONG in {wrong} entries" if wrong else OK
+            if outcome.verdict != OK:
+                say(f"job due at {outcome.at} s, {outcome.rows} x {outcome.columns}: {outcome.verdict}")
+            outcomes.append(outcome)
+        return outcomes
 
-    def abandon_checks(self) -> None:
-        self._checks.shutdown(wait=False, cancel_futures=True)
-        self._may_check.set()
-
-    def clear(self) -> None:
-        for thing in [*self._kept, *(held for s, held in self._uploaded.items() if s not in self._shared)]:
-            self._service.discard(thing)
+    def _start(self, order: Order, outcome: Outcome) -> Started:
+        return order, self._clients.submit(researcher.run, order, outcome)
 
     def _user(self, number: int) -> str:
-        return f"{self._name}-{number}"
+        return f"{self._run}-{number}"
 
-    def _cohort(self, source: Source) -> Cohort:
-        seed = (zlib.crc32(self._name.encode()), source.number)
-        return Cohort(self._population, max(1, round(source.samples * self._scale)), seed)
-
-    def _upload(self, user: int, source: Source) -> Uploaded:
-        with self._upload_locks[source]:
-            if source not in self._uploaded:
-                cohort, began = self._cohort(source), time.monotonic()
-                self._uploaded[source] = self._service.upload(self._user(user), cohort)
-                self.uploads.append((cohort.samples, round(time.monotonic() - began, 3)))
-            return self._uploaded[source]
-
-    def _run(self, request: JobRequest, due: float, timeout_s: float, options: Mapping[str, Any]) -> None:
-        began, shape = time.time(), (self._cohort(request.a).samples, self._cohort(request.b).samples)
-        late_s = round(began - due, 3)
-        outcome = Outcome(
-            round(request.at, 3), request.user, request.kind, request.size_class, *shape, late_s
-        )
-        self.outcomes.append(outcome)
-        try:
-            a, b = self._upload(request.user, request.a), self._upload(request.user, request.b)
-            outcome.upload_s = round(time.time() - began, 3)
-            answer = self._service.multiply(self._user(request.user), a, b, timeout_s, options)
-            outcome.turnaround_s = round(time.time() - due, 3)
-            if self.time_archive:  # before the table is read, which would hurry its tiles
-                self._service.await_archive(answer, timeout_s)
-                outcome.archived_s = round(time.time() - due, 3)
-        except Exception as error:
-            _fail(outcome, f"{type(error).__name__}: {error}")
-        else:
-            outcome.verdict = "unchecked"
-            self._checks.submit(self._check, request, answer, outcome)
-
-    def _check(self, request: JobRequest, answer: Answer, outcome: Outcome) -> None:
-        self._may_check.wait()
-        try:
-            facts = self._service.describe(answer)
-            outcome.plan = facts["plan"]
-            outcome.cpu_s = 0 if facts["reused"] else round(sum(facts["cpu_s"].values()), 2)
-            outcome.workers = facts.get("workers", [])
-            outcome.queued_s, outcome.running_s = facts.get("queued_s", 0), facts.get("running_s", 0)
-            outcome.forecast_s = round(facts.get("forecast_s") or 0, 3)
-            outcome.sampled = outcome.rows * outcome.columns > self.most_read
-            if self.timelines:
-                (self.timelines / f"{outcome.at}.json").write_text(json.dumps(self._service.timeline(answer)))
-            if wrong := self._service.wrong_entries(answer, self.most_read):
-                return _fail(outcome, f"WRONG in {wrong} entries")
-            if facts["reused"] and self._wanted[request.pair] == 1:
-                return _fail(outcome, "a stored table was reused; give the run a new --name")
-            if self._wanted[request.pair] > 1:
-                self._kept.append(answer)
-            else:
-                self._service.discard(answer)
-            outcome.verdict = OK
-        except Exception as error:
-            _fail(outcome, f"when read, {type(error).__name__}: {error}")
+    def _side(self, source: Source, phase: str, *, is_new: bool = False) -> Side:
+        """The stock is named by size, so that other runs find it. Other cohorts are new in each phase."""
+        samples, population = max(1, round(source.samples * self._asked.scale)), self._population
+        name = f"{self._run}-{phase.partition('-')[0]}-{source.number}"
+        if source.stocked:
+            stock = self._asked.stock or self._run
+            name = f"{stock}-{source.samples}-{samples}x{population.markers}-{population.values}"
+        return Side(Cohort(population, samples, (zlib.crc32(name.encode()),)), name, is_new)
 
 
-def _fail(outcome: Outcome, verdict: str) -> None:
-    outcome.verdict = verdict
-    say(f"job due at {outcome.at} s, {outcome.rows} x {outcome.columns}: {verdict}")
+def wrong_entries(order: Order, read: Read) -> int:
+    a, b = order.a.cohort, order.b.cohort
+    if read.block:
+        return cohorts.wrong_entries(read.entries, a, b, *read.block)
+    found = read.entries.tolist()
+    return len(cohorts.relatives(a, b).symmetric_difference(found)) + len(found) - len(set(found))

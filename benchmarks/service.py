@@ -37,16 +37,10 @@ class Service(Protocol):
 
     def upload(self, user: str, cohort: Cohort, name: str | None = None) -> Uploaded: ...
 
-    def await_upload(self, user: str, cohort: Cohort, name: str) -> Uploaded:
-        """The cohort that somebody else is uploading under this name."""
-
     def multiply(
         self, user: str, a: Uploaded, b: Uploaded, timeout_s: float, options: Mapping[str, Any]
     ) -> Answer:
         """Returns as soon as the table is there, without reading it."""
-
-    def await_archive(self, answer: Answer, timeout_s: float) -> None:
-        """Returns once the table is in the store, if the service has one."""
 
     def describe(self, answer: Answer) -> dict[str, Any]:
         """The service's own account: `cpu_s` by phase, and `plan`, `reused`, `workers` and times if it

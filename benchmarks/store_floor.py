@@ -20,6 +20,7 @@ from urllib.parse import urlsplit
 from kinmul.disks import sync
 from kinmul.store.client import Store
 from tests.store.rig import Stores
+from tests.store.signed import download_urls, upload_urls
 
 SERIES = {4_000: 4000, 4_000_000: 256, 128_000_000: 8}  # an object's bytes, and how many
 
@@ -74,8 +75,8 @@ def measure(stores: Stores, callers, at_once: int, size: int, count: int) -> Non
     store, seed = Store(stores.config), os.urandom(min(size, 1_000_000))
     keys = [f"staging/{size}/{number}" for number in range(count)]
     puts, gets = (
-        store.upload_urls([(key, size) for key in keys], 900),
-        asyncio.run(store.download_urls(keys, 900)),
+        upload_urls(store, [(key, size) for key in keys], 900),
+        asyncio.run(download_urls(store, keys, 900)),
     )
     for method, urls in ("PUT", puts), ("GET", gets):
         shares = [(method, [url for [url] in urls[n::at_once]], seed, size) for n in range(at_once)]

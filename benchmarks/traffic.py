@@ -1,158 +1,169 @@
-"""Replays uneven traffic with new data, checks every entry of every table, and prints turnaround by size."""
+"""Plays the same uneven traffic in several phases, and prints the seconds until each answer was read.
+
+A phase is a label, such as healthy or impaired, and may name a system, as in impaired:uncoded. One labelled
+burst has tenfold traffic for a while. On a local cluster, one labelled impaired gets its faults from here.
+"""
 
 import argparse
 import contextlib
-import math
 import os
-import secrets
 import sys
 import time
 from collections.abc import Sequence
+from dataclasses import dataclass
 from pathlib import Path
 
-from benchmarks import nodes, options, results, spells, workload
-from benchmarks.cohorts import Population
-from benchmarks.on_dask import open_dask
+from benchmarks import compare, nodes, options, results, spells, workload
 from benchmarks.on_kinmul import Kinmul, open_kinmul
 from benchmarks.replay import Replay
-from benchmarks.service import Service, say
+from benchmarks.service import say
 
-_RECORDED = ("seed", "jobs", "seconds", "per_class", "warm_up", "burst", "scale", "markers", "values")
+_RECORDED = ("seed", "jobs", "seconds", "per_class", "users", "burst", "scale", "markers", "values")
+
+
+@dataclass(frozen=True)
+class Phase:
+    number: int
+    label: str
+    system: str
+    start_s: float  # after the first one's start
+    requests: list[workload.JobRequest]
+
+    @property
+    def name(self) -> str:
+        return f"{self.number}-{self.label}-{self.system}"
 
 
 def arguments(argv: Sequence[str] | None) -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python -m benchmarks.traffic", description=__doc__)
-    parser.add_argument(
-        "--system", type=options.system, default="kinmul", help=f"{', '.join(options.SYSTEMS)}, or as p=2,q=3"
-    )
-    parser.add_argument("--out", type=Path, help="JSON file for every job's result")
-    parser.add_argument("--label", help="for plots; by default healthy or impaired")
+    parser.add_argument("phases", nargs="*", default=["healthy", "impaired", "healthy"])
+    parser.add_argument("--out", type=Path, help="a folder for each phase's results and each job's record")
     parser.add_argument("--describe", action="store_true", help="print what the traffic amounts to, and stop")
     options.add_cluster(parser, workers=8)
     options.add_data(parser)
+    parser.set_defaults(url=os.environ.get("KINMUL_URL"), checkers=1)
     add = parser.add_argument_group("traffic").add_argument
     add("--seed", type=int, default=1, help="decides the traffic's shape and the faults")
-    add("--jobs", type=int, default=100, help="fresh ones; repeats and a batch come on top")
-    add("--seconds", type=float, default=40, help="over which they arrive")
+    add("--jobs", type=int, default=70, help="in each phase")
+    add("--seconds", type=float, default=30, help="over which they arrive")
+    add("--gap", type=float, default=10, help="seconds after each phase, for its last jobs")
+    add("--users", type=int, default=workload.USERS)
     add("--per-class", type=int, default=0, help="add jobs until every size class has this many")
     add("--scale", type=float, default=0.03, help="multiplies every cohort's samples")
-    add("--warm-up", type=float, default=0, help="seconds of uncounted traffic first")
-    add("--first", type=float, default=math.inf, help="play only what is due in so many seconds")
-    add("--burst", type=options.span, metavar="FROM:TO", help="seconds of tenfold traffic, from one batch")
-    add("--timeout", type=float, default=600, help="after which a job counts as lost")
-    add("--check", choices=("during", "after"), default="during", help="`after` keeps every table till then")
+    add("--burst", type=options.span, default=(5, 15), metavar="FROM:TO", help="seconds of a burst phase")
+    add("--most-dense", type=float, default=4e9, help="unscaled entries; larger jobs get sparse answers")
+    add("--timeout", type=float, default=120, help="after which a job counts as lost")
+    add("--clients", type=int, default=32, help="processes, each of which has one job at a time")
     add("--archived", action="store_true", help="also time each table until it is in the store")
-    add("--most-read", type=float, default=math.inf, help="entries; of larger tables, blocks are sampled")
-    add("--timelines", type=Path, help="a folder for each kinmul job's timeline")
-    add = parser.add_argument_group(
-        "faults on a local cluster (elsewhere use benchmarks.impair)"
-    ).add_argument
-    add("--impair", type=float, nargs="?", const=spells.SHARE, default=0, metavar="SHARE")
-    add("--freeze", type=options.span, metavar="FROM:TO", help="seconds in which a rack is paused")
-    add("--rack", type=int, default=1, help="machines in that rack")
-    add("--per-machine", type=int, default=1, help="workers that a fault strikes together")
-    add = parser.add_argument_group("a cluster elsewhere").add_argument
-    add("--cores", type=float, help="of its workers, for the pool's utilisation")
+    add("--slow", type=float, default=1.5, help="times its forecast, from which a job's timeline is kept")
+    add = parser.add_argument_group("a cluster elsewhere, with faults from benchmarks.impair").add_argument
+    add("--stock", metavar="NAME", help="keep the stocked cohorts under this name, for later runs")
+    add("--prepare", action="store_true", help="only upload the stock")
+    add("--start-at", type=float, help="Unix time at which the first phase starts")
     add("--shard", type=options.part, default=(0, 1), metavar="I/N", help="this is driver I of N, from 0")
-    add("--start-at", type=float, help="Unix time of the first job, after the stock is uploaded")
-    add("--name", help="new for each run, the same for its drivers")
     parsed = parser.parse_args(argv)
-    attached = parsed.dask_scheduler if parsed.system == "dask" else parsed.url
-    if attached and (parsed.impair or parsed.freeze):
-        parser.error("a cluster elsewhere gets its faults from benchmarks.impair; name the run with --label")
-    if parsed.shard[1] > 1 and not (attached and parsed.name and parsed.start_at):
-        parser.error("give every driver the same cluster, --name and --start-at")
-    parsed.name = parsed.name or f"run{secrets.token_hex(4)}"
+    if parsed.prepare and not (parsed.url and parsed.stock):
+        parser.error("--prepare needs a running cluster and --stock")
+    if parsed.shard[1] > 1 and not (parsed.url and parsed.stock and (parsed.start_at or parsed.prepare)):
+        parser.error("give every driver the same cluster, --stock and --start-at")
     return parsed
 
 
-def describe(requests: Sequence[workload.JobRequest], asked: argparse.Namespace) -> str:
+def phases_of(asked: argparse.Namespace) -> list[Phase]:
+    phases = []
+    for number, word in enumerate(asked.phases):
+        label, _, system = word.partition(":")
+        burst = asked.burst if label == "burst" else None
+        shape = workload.Traffic(asked.seed, asked.jobs, asked.seconds, asked.per_class, burst, asked.users)
+        start_s, system = number * (asked.seconds + asked.gap), options.system(system or "kinmul")
+        phases.append(Phase(number, label, system, start_s, workload.requests(shape)))
+    return phases
+
+
+def describe(phase: Phase, asked: argparse.Namespace) -> str:
     """The figures by which to choose a scale."""
-    lines, entry = [], asked.scale**2
-    for name in workload.CLASSES:
-        if work := [
-            o.a.samples * o.b.samples * entry * asked.markers for o in requests if o.size_class == name
-        ]:
-            median = results.percentile(work, 0.5)
-            lines.append(f"{name}: {len(work)} jobs, median {median:.1e}, most {max(work):.1e} multiply-adds")
-    entries = sum(a.samples * b.samples for a, b in {o.pair: (o.a, o.b) for o in requests}.values()) * entry
+    requests, entry = phase.requests, asked.scale**2
+    lines = [f"{phase.name}, from {phase.start_s:g} to {phase.start_s + asked.seconds + asked.gap:g} s"]
+    for name in workload.CLASS_NAMES:
+        if sizes := [each.a.samples * each.b.samples for each in requests if each.size_class == name]:
+            median, most = (results.percentile(sizes, share) * entry * asked.markers for share in (0.5, 1))
+            lines.append(f"{name}: {len(sizes)} jobs, median {median:.1e}, most {most:.1e} multiply-adds")
+    sizes = [each.a.samples * each.b.samples for each in requests]
+    dense = [size for size in sizes if size <= asked.most_dense]
     sources = {source for request in requests for source in request.pair}
     stock, new = (
         sum(s.samples for s in sources if s.stocked is stocked) * asked.scale * asked.markers / 4e9
         for stocked in (True, False)
     )
-    rate = entries * asked.markers / (asked.seconds + asked.warm_up) / 1e9
-    lines.append(f"{rate:.0f} G multiply-adds a second; {entries * 4 / 1e9:.1f} GB of tables as int32")
-    return "\n".join([*lines, f"cohorts, packed: {stock:.2f} GB in stock, {new:.2f} GB arriving"])
+    lines += [
+        f"{sum(sizes) * entry * asked.markers / asked.seconds / 1e9:.0f} G multiply-adds a second",
+        f"{sum(dense) * entry * 4 / 1e9:.1f} GB of int32 tables, {len(sizes) - len(dense)} sparse answers",
+        f"cohorts, packed: {stock:.2f} GB in stock, {new:.2f} GB arriving",
+    ]
+    return "\n  ".join(lines)
 
 
-def measure(service: Service, replay: Replay, asked: argparse.Namespace) -> dict[str, float]:
-    """Plays the traffic under the faults asked for. Returns the CPU seconds by role."""
-    workers, size = [node for node in service.nodes if node.role == "worker"], asked.per_machine
-    machines = dict(enumerate(workers[first : first + size] for first in range(0, len(workers), size)))
-    start = asked.start_at or time.time()
-    if start < time.time() - 1:
-        say(f"ready only {time.time() - start:.0f} s after --start-at, so this driver starts now")
-        start = time.time()
-    end = start + asked.warm_up + asked.seconds + asked.timeout
-    faults = spells.changing(len(machines), asked.impair, asked.seed, start, end) if asked.impair else []
-    if asked.freeze:
-        faults = spells.frozen(faults, range(asked.rack), *(start + moment for moment in asked.freeze))
-    say(f"the first job is due in {max(0, start - time.time()):.0f} s")
-    before = nodes.cpu_by_role(service.nodes)
-    with nodes.impairing(machines, faults):
-        replay.play(start, asked.timeout, options.for_submit(asked.system), check_now=asked.check == "during")
-        return nodes.cpu_since(before, service.nodes)
+def local_faults(phases: Sequence[Phase], workers: int, start: float, asked: argparse.Namespace) -> list:
+    starts = [start + phase.start_s for phase in phases if phase.label == "impaired" and workers]
+    return [
+        spell
+        for at in starts
+        for spell in spells.changing(workers, spells.SHARE, asked.seed, at, at + asked.seconds + asked.gap)
+    ]
 
 
-def run(everything: Sequence[workload.JobRequest], asked: argparse.Namespace) -> results.Run:
-    requests = workload.shard(list(everything), *asked.shard)
-    with contextlib.ExitStack() as stack:
-        service = stack.enter_context((open_dask if asked.system == "dask" else open_kinmul)(asked))
-        replay = Replay(service, requests, asked.name, Population(asked.markers, asked.values), asked.scale)
-        replay.most_read, replay.timelines = asked.most_read, asked.timelines
-        replay.time_archive = asked.archived
-        worker = service.typical_worker() if isinstance(service, Kinmul) else {}
-        stack.callback(replay.abandon_checks)
-        if asked.shard[1] > 1:
-            replay.prepare_with_others(everything, *asked.shard)
-        else:
-            replay.prepare()
-        cpu_s = measure(service, replay, asked)
-        exits = sum(node.exits for node in service.nodes)
-        say("all jobs have ended; finishing the checks")
-        replay.finish_checks()
-        result = results.Run(
-            system=asked.system,
-            label=asked.label or ("impaired" if asked.impair or asked.freeze else "healthy"),
-            settings={name: getattr(asked, name) for name in _RECORDED} | {"drivers": asked.shard[1]},
+def measure(
+    service: Kinmul, replay: Replay, phases: Sequence[Phase], asked: argparse.Namespace
+) -> list[results.Run]:
+    mine = [workload.shard(phase.requests, *asked.shard) for phase in phases]
+    replay.enrol(sorted({request.user for requests in mine for request in requests}))
+    worker, cores = service.typical_worker(), sum(each.cores for each in service.administrator.workers())
+    start = max(asked.start_at or 0, time.time() + 1)
+    if asked.start_at and start > asked.start_at:
+        say(f"READY {start - asked.start_at:.0f} s AFTER --start-at, so the phases are late for their faults")
+    say(f"the first phase starts in {start - time.time():.0f} s")
+    workers = dict(enumerate([node] for node in service.nodes if node.role == "worker"))
+    started, cpu_s = [], []
+    with nodes.impairing(workers, local_faults(phases, len(workers), start, asked)):
+        for phase, requests in zip(phases, mine, strict=True):
+            before = nodes.cpu_by_role(service.nodes)
+            started.append(replay.play(requests, start + phase.start_s, phase.name, phase.system))
+            cpu_s.append(nodes.cpu_since(before, service.nodes))
+        outcomes = [replay.check(each) for each in started]
+    settings = {name: getattr(asked, name) for name in _RECORDED} | {"drivers": asked.shard[1]}
+    return [
+        results.Run(
+            system=phase.system,
+            label=phase.label,
+            settings=settings | {"phase": phase.number},
             shards=[asked.shard[0]],
-            cores=asked.cores or (len(os.sched_getaffinity(0)) if service.nodes else 0),
-            cpu_s=cpu_s,
-            exits=exits,
-            jobs=replay.outcomes,
+            cores=cores,
+            cpu_s=used,
+            exits=sum(node.exits for node in service.nodes),
+            jobs=jobs,
             worker=worker,
-            uploads=replay.uploads,
         )
-        if asked.out:
-            results.save(result, asked.out)
-        if not service.nodes:
-            replay.clear()
-        return result
+        for phase, jobs, used in zip(phases, outcomes, cpu_s, strict=True)
+    ]
 
 
 def main(argv: Sequence[str] | None = None) -> int:
     asked = arguments(argv)
-    shape = workload.Traffic(
-        asked.seed, asked.jobs, asked.seconds, asked.per_class, asked.warm_up, asked.burst
-    )
-    requests = [o for o in workload.requests(shape) if o.at < asked.first]
+    phases = phases_of(asked)
     if asked.describe:
-        print(describe(workload.shard(requests, *asked.shard), asked))
+        print(*(describe(phase, asked) for phase in phases), sep="\n")
         return 0
-    result = run(requests, asked)
-    print(results.summary(result))
-    return int(any(job.verdict != results.OK for job in result.jobs))
+    with open_kinmul(asked) as service, contextlib.closing(Replay(service, asked)) as replay:
+        stock = replay.stock([request for phase in phases for request in phase.requests])
+        if asked.prepare:
+            return 0
+        runs = measure(service, replay, phases, asked)
+        for phase, run in zip(phases, runs, strict=True) if asked.out else ():
+            results.save(run, asked.out / f"{phase.name}-{asked.shard[0]}.json")
+        print(compare.summary(runs), flush=True)
+        for cohort in () if asked.stock else stock:
+            service.administrator.cohort(cohort).delete()
+    return int(any(job.verdict != results.OK for run in runs for job in run.jobs))
 
 
 if __name__ == "__main__":

@@ -6,15 +6,16 @@ Sizes are the real ones, before any scaling, so a job's class does not depend on
 import math
 import random
 from collections import Counter
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from typing import Literal
 
-Kind = Literal["fresh", "repeat", "batch", "warm-up"]
+Kind = Literal["fresh", "batch"]
 
 MARKERS = 60_000
 CLASSES = {"small": 1e13, "medium": 1e14, "large": math.inf}  # multiply-adds, each below its figure
+LOOKUP = 5_000, 100_000  # at most and at least so many samples, whatever the class by size
+CLASS_NAMES = (*CLASSES, "lookup")
 USERS = 40
-BURST_USER = USERS  # one more researcher, who appears only in the burst
 BURST_FACTOR = 10
 
 _TIERS = {"few": (1_000, 5_000), "tail": (5_000, 150_000), "top": (150_000, 200_000)}  # samples
@@ -32,7 +33,6 @@ _STOCK_PER_ROOT_JOB = {"few": 1.4, "tail": 1.0, "top": 0.2}
 _ARRIVALS = 0.15  # of jobs bring a new cohort
 _RETURNS = 0.15  # of jobs return to a cohort that their researcher brought earlier
 _RETURN_AFTER = 0.1  # of the run: nobody plans a second job while the first upload is under way
-_REPEATS = 0.03
 _DRAWS = 30
 _GOLDEN = (math.sqrt(5) - 1) / 2
 
@@ -66,29 +66,24 @@ class JobRequest:
 @dataclass(frozen=True)
 class Traffic:
     seed: int
-    jobs: int  # fresh ones; warm-up, repeats and the batch come on top
+    jobs: int  # a burst's batch comes on top
     seconds: float
     per_class: int = 0
-    warm_up_s: float = 0
     burst: tuple[float, float] | None = None  # from, to
+    users: int = USERS  # a burst comes from one more
 
 
 def requests(traffic: Traffic) -> list[JobRequest]:
     """Poisson arrivals, in order of time. Adding a burst changes none of the other requests."""
     maker = _Maker(traffic)
     rate = traffic.jobs / traffic.seconds
-    start, end = traffic.warm_up_s, traffic.warm_up_s + traffic.seconds
-    made = [maker.request(at, "warm-up") for at in maker.times(round(rate * start), 0, start)]
-    fresh = [maker.request(at, "fresh") for at in maker.times(traffic.jobs, start, end)]
-    for name in CLASSES:
-        while sum(request.size_class == name for request in fresh) < traffic.per_class:
-            fresh.append(maker.request(maker.random.uniform(start, end), "fresh", name))
-    originals = [request for request in fresh if request.at < (start + end) / 2]
-    for request in maker.random.sample(originals, min(len(originals), round(_REPEATS * len(fresh)))):
-        made.append(replace(request, at=request.at + traffic.seconds / 2, kind="repeat"))
+    made = [maker.request(at) for at in maker.times(traffic.jobs, 0, traffic.seconds)]
+    for name in CLASS_NAMES:
+        while sum(request.size_class == name for request in made) < traffic.per_class:
+            made.append(maker.request(maker.random.uniform(0, traffic.seconds), name))
     if traffic.burst:
         made += maker.batch((BURST_FACTOR - 1) * rate, *traffic.burst)
-    return sorted(made + fresh, key=lambda request: request.at)
+    return sorted(made, key=lambda request: request.at)
 
 
 def shard(everything: list[JobRequest], index: int, count: int) -> list[JobRequest]:
@@ -103,6 +98,8 @@ def shard(everything: list[JobRequest], index: int, count: int) -> list[JobReque
 
 
 def _size_class(rows: int, columns: int) -> str:
+    if min(rows, columns) <= LOOKUP[0] and max(rows, columns) >= LOOKUP[1]:
+        return "lookup"
     return next(name for name, limit in CLASSES.items() if rows * columns * MARKERS < limit)
 
 
@@ -116,7 +113,7 @@ class _Maker:
     def __init__(self, traffic: Traffic) -> None:
         self.random = random.Random(traffic.seed)
         self._return_after = _RETURN_AFTER * traffic.seconds
-        self._sources = 0
+        self._users, self._sources = traffic.users, 0
         self._used: set[frozenset[Source]] = set()
         self._brought: dict[tuple[int, str], list[tuple[float, Source]]] = {}
         self._stock = self._new_stock(traffic.jobs)
@@ -124,8 +121,8 @@ class _Maker:
     def times(self, count: int, start: float, end: float) -> list[float]:
         return sorted(self.random.uniform(start, end) for _ in range(count))
 
-    def request(self, at: float, kind: Kind, size_class: str | None = None) -> JobRequest:
-        user = self.random.choices(range(USERS), _zipf(USERS))[0]
+    def request(self, at: float, size_class: str | None = None) -> JobRequest:
+        user = self.random.choices(range(self._users), _zipf(self._users))[0]
         while True:
             near, far = self._tiers()
             a, b = self._unused_pair(self._candidates(user, near, at), near, far)
@@ -134,7 +131,7 @@ class _Maker:
         brought = self._brought.setdefault((user, near), [])
         if not a.stocked and all(a != source for _, source in brought):
             brought.append((at, a))
-        return self._place(at, user, a, b, kind)
+        return self._place(at, user, a, b, "fresh")
 
     def batch(self, rate: float, start: float, end: float) -> list[JobRequest]:
         """One researcher runs their own cohorts against everyone's, in the usual mix of sizes."""
@@ -142,7 +139,7 @@ class _Maker:
         own, made = self._new_stock(len(times)), []
         for at in times:
             near, far = self._tiers()
-            made.append(self._place(at, BURST_USER, *self._unused_pair(own[near], near, far), "batch"))
+            made.append(self._place(at, self._users, *self._unused_pair(own[near], near, far), "batch"))
         return made
 
     def _tiers(self) -> tuple[str, str]:

@@ -12,6 +12,7 @@ fuzzing and reading found until fe26d86, and [bugs/](bugs/README.md) has a file 
 - [The check](the-check.md)
 - [A check that shares no code with the product](a-check-of-its-own.md)
 - [What an entry costs outside the kernel](what-an-entry-costs.md)
+- [Markers in spans](markers-in-spans.md)
 - [Who may check a tile](who-may-check.md)
 - [Multiplying genotypes by genotypes](multiplying-genotypes.md)
 - [Lists of single bits](one-bit-lists.md)
@@ -44,6 +45,12 @@ fuzzing and reading found until fe26d86, and [bugs/](bugs/README.md) has a file 
 - [What a pool of a thousand costs its coordinators and Ray](a-thousand-workers.md)
 - [Forecasts, the time left, and why a job is slow](forecasts-and-slow-jobs.md)
 - [Input chunks have homes, and travel compressed](homes-for-input-chunks.md)
+- [Chunks in a pool that changes](homes-in-a-changing-pool.md)
+- [Wrong together, and lost together](racks.md)
+- [Placing jobs on unequal workers](placing-unequal-workers.md)
+- [What a coordinator knows of its workers' health](one-health-model.md)
+- [One way for two machines to agree](one-way-to-agree.md)
+- [The textbook code under churn](the-textbook-code-under-churn.md)
 - [Workers talk to each other over HTTP](http-between-workers.md), which replaces the next
 - [Workers talk to each other over TCP, not through Ray](lanes.md)
 - [Orders take lanes too](orders-take-lanes.md)
@@ -68,9 +75,14 @@ fuzzing and reading found until fe26d86, and [bugs/](bugs/README.md) has a file 
 - [Archiving behind the job](archiving-behind-the-job.md)
 - [The segment's format, and gateways](the-segments-format.md)
 - [Tasks of many tiles](tasks-of-many-tiles.md)
+- [Parity in idle time, and groups that never wait for few](parity-in-idle-time.md)
 - [Every ledger call is one message](one-message-transactions.md)
 - [What a tiny job costs, and what was taken off it](what-a-tiny-job-costs.md)
+- [Small jobs on a large pool](small-jobs-on-a-large-pool.md)
+- [Measuring the number](measuring-the-number.md)
 - [Which standby of the ledger may be promoted](promoting-a-standby.md)
+- [Quick failovers](quick-failovers.md)
+- [A host with less memory than it declared](a-host-short-of-memory.md)
 - [etcd never starts from its disk](etcd-forgets-its-disk.md)
 - [Any two etcd nodes can start a new cluster](two-etcd-nodes-start-anew.md)
 - [When a restarted standby counts](a-restarted-standby.md)
@@ -105,13 +117,19 @@ fuzzing and reading found until fe26d86, and [bugs/](bugs/README.md) has a file 
 - [The client holds a few chunks, whatever the size](client-streaming.md)
 - [Uploads are confirmed as they arrive, and downloads keep the link busy](uploads-and-downloads.md)
 - [An upload passes through a gateway once](uploads-through-gateways.md), which replaces the first half of that
+- [From a million people's first byte to their pairs](a-million-people.md)
+- [Sample IDs lie in blocks](ten-million-labels.md)
 - [Downloads share the store's streams](many-readers.md)
 - [Reading files that are stored marker by marker](reading-marker-major-files.md)
 - [What a cohort's name means](cohort-names.md)
 - [Shares, groups and the audit log](shares-and-the-audit-log.md)
 - [Damaged genotype files](damaged-genotype-files.md)
 - [VCF and BCF on all cores, and patterns without quotes](vcf-on-all-cores.md)
+- [Cohorts that grow](cohorts-that-grow.md)
+- [Reusing an earlier result](reusing-an-earlier-result.md)
 - [Filters on stored cohorts](filters-on-stored-cohorts.md)
+- [Views](views.md)
+- [Lookups in a resident panel](lookups-in-a-resident-panel.md)
 - [Multiplying the genotypes that the user meant](the-genotypes-that-were-meant.md)
 - [Files that list only variant sites](absent-sites.md)
 - [Quality control, and what stands out among pairs](quality-control.md)
@@ -122,7 +140,10 @@ fuzzing and reading found until fe26d86, and [bugs/](bugs/README.md) has a file 
 - [An unrelated set, degrees of relationship, and verifying a .kin0 file](an-unrelated-set.md)
 - [Reducing on the workers, and keeping sparse answers small](reducing-on-the-workers.md)
 - [Jobs of several steps: PCA and projection](jobs-of-several-steps.md)
-- [PC-Relate: a design, not yet built](pc-relate.md)
+- [PCA as plink2 gives it](pca-as-plink2-gives-it.md)
+- [PCA on the pool](pca-on-the-pool.md)
+- [PC-Relate from the plain product](pc-relate.md)
+- [Which components PC-Relate gets](components-for-pc-relate.md)
 - [The browser makes the heat map](the-heat-map.md)
 - [Downloads from the web page](downloads-from-the-web-page.md)
 
@@ -136,6 +157,7 @@ fuzzing and reading found until fe26d86, and [bugs/](bugs/README.md) has a file 
 - [Checking the 49 promises](checking-the-49-promises.md)
 - [Verdicts on the promises](verdicts-on-the-promises.md)
 - [Checking uploads, room and the transport](checking-uploads-room-and-transport.md)
+- [Checking growth, views and deputies](checking-growth-views-and-deputies.md)
 - [Sound use and the new bounds](sound-use-and-the-bounds.md)
 - [Stock Ray and the replicated store on 48 machines](stock-ray-and-s3-on-separate-machines.md)
 - [Running the whole suite in minutes, and without luck](the-whole-suite.md)
@@ -144,6 +166,7 @@ fuzzing and reading found until fe26d86, and [bugs/](bugs/README.md) has a file 
 - [A stranger's reading](a-strangers-reading.md)
 - [Tests that went with their mechanism](tests-that-went-with-their-mechanism.md)
 - [The third design on a quarter of the target pool](a-quarter-of-the-pool.md)
+- [The number, and a million people, on many machines](the-number-on-many-machines.md)
 - [A machine's workers get neighbouring regions](neighbouring-regions.md)
 - [The third design beside the second, until the answer is read](the-third-design-until-read.md)
 - [A review of segments, and of the tests that changed](review-of-segments-and-changed-tests.md)

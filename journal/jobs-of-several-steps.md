@@ -1,5 +1,7 @@
 # Jobs of several steps
 
+This is the first design. [PCA as plink2 gives it](pca-as-plink2-gives-it.md) and [PCA on the pool](pca-on-the-pool.md) have what changed.
+
 ## The problem
 
 A job was one product of two cohorts. PCA, projection and PC-Relate's regression are many products of one cohort with thin matrices, each made from the last, and half of them sum over
@@ -40,7 +42,7 @@ ties to even. If that would err by over 2⁻¹⁹ of the column's length, the re
 | sum | bound |
 | --- | --- |
 | a thin entry, as three signed bytes | 127 · 65,793 < 2²³ |
-| 16-bit sums on AVX2 | runs of 32,767 / (256 · the share's largest entry) quartets |
+| 16-bit sums on AVX2 | runs of 32,768 / (256 · the share's largest entry) quartets |
 | a slab of 512 terms, one byte; two bytes joined | 512 · 127 · 128 < 2²³; 257 times that < 2³¹ |
 | a product of up to 2²² terms; a spare's | 2⁴⁷; 2⁵², so numpy's twin is exact in float64 |
 | a sketch with 40-bit weights; its dot products | 2⁶³; 2¹¹⁶, in 128 bits |
@@ -83,7 +85,7 @@ the sine against plink2 is 1.1 · 10⁻⁴, so **the aim of 10⁻⁴ is missed t
 
 ## Speed
 
-On one rented machine of 32 cores with AVX2, by `benchmarks/file_to_file.py --cases pca` and `benchmarks/pca_stragglers.py`: three populations at 60,000 markers with 1% missing, and ten components.
+On one rented machine of 32 cores with AVX2, by `benchmarks/file_to_file.py --cases pca` and a benchmark that `benchmarks/pca.py` has replaced: three populations at 60,000 markers with 1% missing, and ten components.
 Eight of those lie in a tight cluster of families, which is the slow case. plink2 2.00a3.5 had OpenBLAS. With Debian's default BLAS it is far slower, which would be no fair race.
 
 | | seconds | |

@@ -2,7 +2,7 @@
 
     python experiments/pc_relate/reference.py COHORT.bed COHORT.eigenvec COMPONENTS [SAMPLES]
 
-kinmul does not compute PC-Relate yet. journal/pc-relate.md has the design that these figures are for.
+journal/pc-relate.md has the figures.
 """
 
 import sys

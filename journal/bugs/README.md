@@ -314,4 +314,8 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N383 | [The watchdog blames time for a step that runs away with memory](N383-the-watchdog-names-the-wrong-limit.md) | a test |
 | N384 | [A stopped Ceph node can crash as it exits](N384-a-stopped-ceph-node-crashes-as-it-exits.md) | a test |
 | N385 | [The check of a relationship matrix can take more memory than was planned](N385-a-check-passes-its-planned-memory.md) | a test |
+| N580 | [A job can wait for ever for a batch that every member leaves to the others](N580-a-batch-that-nobody-takes.md) | a run on 600 workers |
+| N500 | [Pairs of an earlier version are adopted without their samples' calls](N500-adopted-pairs-without-their-calls.md) | the independent check |
+| N501 | [`--new` calls every old ID that two cohorts share a swap](N501-new-pairs-and-false-swaps.md) | the independent check |
+| N502 | [An unfinished batch outlives its cohort as an ordinary upload](N502-a-batch-outlives-its-cohort.md) | the independent check |
 | R10 | [Leads that nobody has followed](R10-leads-that-nobody-has-followed.md) | a tester |

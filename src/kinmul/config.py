@@ -73,6 +73,7 @@ class Node(Section, frozen=True, kw_only=True):
     port: Annotated[int, Range(1, 65535)]
     workers: Annotated[int, Range(1, _MOST_WORKERS)] = 1  # that a node of the role "worker" hosts
     drivers: Annotated[int, Range(1, 100)] = 1  # that a head runs; each keeps its own share of the workers
+    rack: str = ""  # of a worker node, in place of `worker.rack`
 
     @property
     def ports(self) -> range:
@@ -131,13 +132,14 @@ class WorkerSettings(Section, frozen=True, kw_only=True):
     memory_bytes: Annotated[int, Range(32 * MIB, _MOST_WORKER_BYTES)] = 2 * GIB
     cache_bytes: Annotated[int, Range(0, _MOST_BYTES)] = 20 * GIB  # on disk
     tile_bytes: Annotated[int, Range(MIB, _MOST_WORKER_BYTES)] = 20 * GIB  # on disk, until they are archived
-    # Shares input chunks, as hard links, with the workers whose folders lie beside its own. With 16 workers
-    # on a machine, it cut the unwritten data from 10 GB to at most 3. It is off since a worker usually has
-    # its machine to itself. Turn it on for several on one disk, as `kinmul up` does. See
-    # journal/slow-runs.md.
+    # Shares input chunks, as hard links, with the nodes whose folders lie beside its own. With 16 workers on
+    # a machine, it cut the unwritten data from 10 GB to at most 3. It is off since a node usually has its
+    # machine to itself, and its own workers always share. Turn it on for several nodes on one disk, as
+    # `kinmul up` does. See journal/slow-runs.md.
     share_cache: bool = False
     # Between two workers. Over slower links, a job gets fewer workers.
     link_bytes_s: Annotated[float, Range(100_000, 10**13)] = 500e6
+    rack: str = ""  # machines with the same one may be lost together
 
 
 class StoreSettings(Section, frozen=True, kw_only=True):
@@ -153,6 +155,8 @@ class PolicySettings(Section, frozen=True, kw_only=True):
     split_both: bool = False
     running_jobs: Annotated[int, Range(1, _MOST_AT_ONCE)] = 64  # for each coordinator
     running_jobs_per_user: Annotated[int, Range(1, _MOST_AT_ONCE)] = 12
+    # On a pool of so many workers, further processes run a coordinator's jobs.
+    deputies_from_workers: Annotated[int, Range(1, _MOST_AT_ONCE)] = 64
     queued_jobs_per_user: Annotated[int, Range(1, _MOST_AT_ONCE)] = 2000
     # Stored for each user; 0 is no limit. It keeps one user from filling the store, a gain that was not
     # measured. It is off since no figure suits every site. Set it when users compete for room. See

@@ -18,7 +18,7 @@ from kinmul.coordinator.api import listing
 from kinmul.coordinator.api.gate import RequestGate
 from kinmul.data import chunks
 from kinmul.ops import configure
-from kinmul.protocol import count_sums
+from kinmul.protocol import count_sums, models
 from tests.api.caller import Caller
 from tests.cluster import Cluster, running
 
@@ -80,7 +80,15 @@ def test_the_closest_of_many_pairs_are_found_in_the_memory_of_a_few(transposed: 
     pairs["ibs0"][rng.integers(0, len(pairs), 30)] = 0
     tiles = [storage.compress(storage.lay_out(some)) for some in np.array_split(pairs, 10)]
     unnamed = dict.fromkeys(["row_samples", "row_families", "column_samples", "column_families", "minimum"])
-    manifest = SimpleNamespace(shape=(1500, 2000), markers=1, within=False, transposed=transposed, **unnamed)
+    manifest = models.Manifest.model_construct(
+        shape=(1500, 2000),
+        markers=1,
+        within=False,
+        transposed=transposed,
+        provenance={},
+        reducer="kinship",
+        **unnamed,
+    )
     tracemalloc.start()
     try:
         found = listing.closest_pairs(Described(manifest), tiles, 50, None).model_dump()

@@ -12,6 +12,7 @@ import pytest
 from playwright.sync_api import Browser, Page, expect, sync_playwright
 
 import kinmul
+from benchmarks.biobank import Biobank, ids_of, planted
 from kinmul.analyses.storage import compress, compress_tile
 from kinmul.data.chunks import digest
 from kinmul.ledger import connect
@@ -329,6 +330,21 @@ def test_all_pairs_are_searched_and_counted_and_poor_samples_are_named(page: Pag
     saved = verify_downloads(page, tmp_path, "york.kin0", "york.kin0.json")
     named = json.loads((saved / "york.kin0.json").read_text())["poorly_called"]
     assert named == [each.model_dump() for each in result.poorly_called()]
+
+
+def test_of_a_large_cohorts_ids_only_those_of_the_pairs_are_fetched(page: Page, ann: Caller, tmp_path):
+    bank, client, asked = Biobank(1024), ann.cluster.connect(ann.token), []
+    calves, herd = (
+        client.upload(bank.source(70_100, 70_140), "calves"),
+        client.upload(bank.source(0, 70_000), "herd"),
+    )
+    assert client.kinship(calves, herd, min=0.2).result(120).save(tmp_path / "own.kin0") == 2
+    page.on("request", lambda sent: "/ids" in sent.url and asked.extend(sent.post_data_json["blocks"]))
+    sign_in(page, ann.token)
+    page.get_by_label("Find a sample").fill(ids_of(planted(70_100, 70_140)[:, 0])[0])
+    expect(page.locator(".pairs tbody tr")).to_have_count(1)
+    assert download(page, "calves-herd.kin0").read_text() == (tmp_path / "own.kin0").read_text()
+    assert asked == [35_040 // 512]
 
 
 def test_a_tie_in_the_last_digit_is_printed_as_the_command_prints_it(page: Page, ann: Caller, tmp_path):

@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from kinmul.coordinator.results import backlog as rules
 from kinmul.coordinator.results.backlog import Backlog, Call
+from kinmul.coordinator.results.pacing import Pace
 from kinmul.ledger.records.archive import UnarchivedTile
 from kinmul.protocol.tiles import Copied
 
@@ -40,6 +41,52 @@ def test_while_a_cohort_is_uploaded_only_tiles_that_are_awaited_get_all_the_stre
     assert [call.awaited for call in calls_at(backlog, 0)] == [False] * 4
     backlog.hurry(["t"], 0)
     assert [call.awaited for call in calls_at(backlog, 0)] == [True] * 12
+
+
+def test_large_segments_take_several_streams_unless_they_are_awaited():
+    backlog = backlog_of(*(replace(tile(number), size_bytes=30_000_000) for number in range(64)), streams=16)
+    answer(backlog, first := calls_at(backlog, 0), 1)
+    assert len(first) == len(calls_at(backlog, 1)) == 4
+    backlog.hurry(["t"], 1)
+    assert len(calls_at(backlog, 1)) == 12
+
+
+def test_a_large_segment_is_not_asked_of_its_other_holder_as_soon_as_a_small_one():
+    backlog = backlog_of(tile(0), replace(tile(2), size_bytes=60_000_000), streams=16)
+    assert len(calls_at(backlog, 0)) == 2
+    assert [call.holder for call in calls_at(backlog, 2)] == ["w1"]
+    assert [call.holder for call in calls_at(backlog, 4)] == ["w3"]
+
+
+def test_slow_marks_slow_the_archive_until_they_are_quick_again():
+    pace, shares = Pace(), []
+    for took_s, is_held_back in (0.5, False), (0.7, True), (2, True), (2, True), (0.5, False), (0.5, True):
+        pace.marked(took_s, is_held_back=is_held_back)
+        shares.append(round(pace.share, 4))
+    assert shares == [0.25, 0.275, 0.1375, 0.125, 0.125, 0.1375]
+
+
+def test_writes_that_hang_at_a_slow_disk_do_not_pile_up_there():
+    backlog = backlog_of(
+        *(replace(tile(number), size_bytes=30_000_000) for number in range(640)), streams=128
+    )
+    backlog.share = 1 / 8
+    assert [len(calls_at(backlog, now)) for now in (0, 10, 20, 30)] == [4, 4, 0, 0]
+
+
+def test_nothing_more_of_a_deleted_table_is_sent():
+    backlog = backlog_of(*map(tile, range(64)))
+    answer(backlog, calls_at(backlog, 0), 0.1)
+    backlog.drop({"t"})
+    assert backlog.start(0.1) == calls_at(backlog, 0.1) == []
+
+
+def test_a_slowed_archive_still_gives_an_awaited_table_all_streams():
+    backlog = backlog_of(*map(tile, range(1024)), streams=32)
+    backlog.share = 0.5
+    assert len(calls_at(backlog, 0)) == 16 and backlog.is_held_back
+    backlog.hurry(["t"], 0)
+    assert len(calls_at(backlog, 0)) == 16
 
 
 def test_the_tiles_of_many_tiny_tables_go_in_one_call_for_each_holder():

@@ -75,9 +75,11 @@ def origin() -> Iterator[Origin]:
         done.share_with(client.add_to_group("lab", "ben"))
         b.share_with("ben")
         cluster.connect(colleague).cohort(b.id).filter("common", maf=0.3)
+        cluster.connect(colleague).cohort(b.id).filter(maf=0.2)
         cluster.workers[-1].kill()
         cluster.wait_for_state("down", cluster.workers[-1])
-        waiting = client.submit(b, b, p=2, q=2, workers=4)
+        waiting = client.submit(view := b.filter(geno=0), p=2, q=2, workers=4)
+        view.rename("copied")  # the plan still has it as a view
         yield Origin(cluster, token, a.id, done.id, reused.id, waiting.id, colleague)
 
 
@@ -103,6 +105,9 @@ def test_a_fresh_cluster_carries_on_where_the_backup_left_off(origin: Origin, tm
         derived = ben.cohort("common")
         common = B[:, abs(B.sum(axis=0) - len(B)) <= 0.4 * len(B)]
         assert np.array_equal(ben.submit(derived).result()[:], product(common, common))
+        [view] = [each for each in ben.cohorts() if each.info.view]
+        common = B[:, abs(B.sum(axis=0) - len(B)) <= 0.6 * len(B)]
+        assert np.array_equal(ben.submit(view).result()[:], product(common, common))
         client.cohort(derived.info.borrowed_from).stop_sharing_with("ben")
         assert ben.cohorts() == []
         other = genotypes(3)

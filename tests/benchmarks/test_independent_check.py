@@ -3,7 +3,7 @@ import pickle
 import numpy as np
 import pytest
 
-from benchmarks.cohorts import Cohort, Population, wrong_entries
+from benchmarks.cohorts import Cohort, Population, least_of_relatives, relatives, wrong_entries
 
 ALL = slice(None)
 
@@ -51,3 +51,12 @@ def test_rare_data_has_log_uniform_minor_alleles_and_a_fifth_of_its_markers_coun
 def test_common_data_has_uniform_frequencies():
     frequencies = Cohort(Population(4000, "common"), 3000, (3,))[:].mean(axis=0) / 2
     assert np.quantile(frequencies, [0.1, 0.5, 0.9]) == pytest.approx([0.14, 0.5, 0.86], abs=0.02)
+
+
+def test_relatives_are_exactly_the_large_entries():
+    population = Population(6000)
+    a, b = Cohort(population, 1500, (1,)), Cohort(population, 2000, (2,))
+    table = (a[:].astype(np.float32) @ b[:].astype(np.float32).T).astype(int)
+    large = {(*at, table[*at]) for at in np.argwhere(table >= least_of_relatives(population)).tolist()}
+    assert large
+    assert relatives(a, b) == large

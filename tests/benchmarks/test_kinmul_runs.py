@@ -7,7 +7,7 @@ from functools import partial
 
 import pytest
 
-from benchmarks import full_size, one_job, results, traffic, workload
+from benchmarks import compare, full_size, one_job, plot, results, traffic, workload
 from benchmarks.cohorts import Cohort, Population
 from benchmarks.on_kinmul import open_kinmul
 
@@ -24,14 +24,24 @@ TRAFFIC = [
     "0.003",
     "--timeout",
     "120",
+    "--clients",
+    "4",
+    "--gap",
+    "0",
 ]
 
 
-def test_impaired_traffic_is_all_answered_and_checked(tmp_path):
-    assert traffic.main([*TRAFFIC, "--impair", "--out", str(tmp_path / "run.json")]) == 0
-    run = results.load(tmp_path / "run.json")
+def test_impaired_traffic_is_all_answered_checked_and_drawn(tmp_path):
+    out = tmp_path / "traffic-tiny"
+    assert traffic.main(["impaired", *TRAFFIC, "--out", str(out), "--slow", "0"]) == 0
+    run = results.load(out / "0-impaired-kinmul-0.json")
     assert len(run.turnarounds("large")) >= 2
+    assert {job.sparse for job in run.jobs} == {True, False}
     assert run.cpu_s["worker"] > 0
+    records = [json.loads(path.read_text()) for path in (out / "0-impaired-kinmul").iterdir()]
+    assert {each["report"]["id"] for each in records if each["timeline"]} == {job.id for job in run.jobs}
+    plot.main(["--results", str(tmp_path), "--out", str(tmp_path)])
+    assert (tmp_path / "traffic-tiny.png").read_bytes().startswith(b"\x89PNG")
 
 
 @pytest.fixture(scope="module")
@@ -55,10 +65,14 @@ def test_contenders_take_turns_with_their_own_codes(attach, tmp_path):
 
 
 def test_uploads_and_archives_are_timed(attach, tmp_path):
-    assert traffic.main([*TRAFFIC, *attach, "--archived", "--out", str(tmp_path / "run.json")]) == 0
-    run = results.load(tmp_path / "run.json")
-    assert all(job.archived_s >= job.turnaround_s for job in run.jobs)
-    assert {samples for samples, _ in run.uploads} == {n for job in run.jobs for n in (job.rows, job.columns)}
+    assert traffic.main(["healthy:uncoded", *TRAFFIC, *attach, "--archived", "--out", str(tmp_path)]) == 0
+    jobs = results.load(tmp_path / "0-healthy-uncoded-0.json").jobs
+    for job in jobs:
+        assert job.upload_s < job.accepted_s <= job.done_s <= job.turnaround_s <= job.archived_s
+        assert job.plan.startswith("uncoded")
+    requests = workload.requests(workload.Traffic(1, 12, 4, 2))
+    new = {source for request in requests for source in request.pair if not source.stocked}
+    assert sum(job.upload_bytes for job in jobs) == sum(round(each.samples * 0.003) * 150 for each in new)
 
 
 def test_a_cohort_with_itself_is_checked_in_a_stream(attach):
@@ -80,16 +94,15 @@ def test_a_table_of_other_cohorts_is_found_wrong(service):
     assert service.wrong_entries(replace(answer, b=replace(a.cohort, seed=(2,)))) > 0
 
 
-def test_two_drivers_share_one_stock_and_play_every_job_once(attach, tmp_path):
-    common = [*TRAFFIC, *attach, "--name", "pair", "--start-at", "1"]
-    files = [tmp_path / f"{index}.json" for index in range(2)]
-    commands = [
-        [sys.executable, "-m", "benchmarks.traffic", *common, "--shard", f"{index}/2", "--out", file]
-        for index, file in enumerate(files)
-    ]
+def test_two_drivers_share_one_stock_and_play_every_job_once(attach, tmp_path, capsys):
+    common = ["healthy", *TRAFFIC, *attach, "--stock", "pair", "--start-at", "1", "--out", tmp_path]
+    commands = [[sys.executable, "-m", "benchmarks.traffic", *common, "--shard", f"{i}/2"] for i in range(2)]
     with ThreadPoolExecutor() as threads:
         list(threads.map(partial(subprocess.run, check=True, timeout=240), commands))
+    files = list(tmp_path.glob("*.json"))
     played = results.merge([results.load(file) for file in files]).jobs
+    compare.main(list(map(str, files)))
+    assert f"{len(played)} of {len(played)} answers right" in capsys.readouterr().out
     assert [job.at for job in played] == [
         round(each.at, 3) for each in workload.requests(workload.Traffic(1, 12, 4, 2))
     ]

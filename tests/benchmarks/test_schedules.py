@@ -21,9 +21,9 @@ def test_traffic_has_the_promised_mix():
     assert Counter(request.user for request in fresh).most_common(1)[0][1] > 5 * 1000 / workload.USERS
 
 
-def test_only_repeats_repeat_a_pair_and_every_class_is_filled():
-    requests = workload.requests(replace(TRAFFIC, burst=(100, 130), warm_up_s=20))
-    pairs = [request.pair for request in requests if request.kind != "repeat"]
+def test_no_pair_is_repeated_and_every_class_is_filled():
+    requests = workload.requests(replace(TRAFFIC, burst=(100, 130)))
+    pairs = [request.pair for request in requests]
     assert len(set(pairs)) == len(pairs)
     assert min(Counter(request.size_class for request in requests if request.kind == "fresh").values()) >= 150
 

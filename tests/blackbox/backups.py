@@ -45,7 +45,7 @@ class Backups:
                 31, "--keep keeps the newest", report["snapshot"] in kept and len(kept) <= KEEP, kept
             )
 
-    def restore(self, faults, flags, access):
+    def restore(self, faults, flags, access, scripts):
         """Asks a new cluster for what was confirmed before the last backup began.
 
         `access` is "kept", and then it is asked for everything, deleted or not, or else "ended".
@@ -66,6 +66,8 @@ class Backups:
             if keeping:
                 faults.read_back("restored", sorted(earlier))
                 faults.use_offers("restored", earlier)
+                for script in scripts:
+                    script.read_back("after a restore", began)
             else:
                 nothing_is_open(faults, admin, earlier)
             done = self.command("restore", new.config, "--snapshot", snapshot)

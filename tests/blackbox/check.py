@@ -752,6 +752,18 @@ def growing_answers(h):
     yield from h.verdicts(lambda read: read["due"] == "grown")
 
 
+@promise(70, "a lost rack loses no done table, and stalls no job")
+def without_a_rack(h):
+    yield from h.owed("no rack")
+    yield from h.verdicts(lambda read: read["due"] == "no rack")
+
+
+@promise(71, "a deputy's jobs end exactly, though it is killed or frozen")
+def without_a_deputy(h):
+    yield from h.owed("no deputy")
+    yield from h.computed_during([fault for fault in h.by_op["fault"] if fault["role"] == "deputy"])
+
+
 @promise(47, "the audit log has everything")
 def audit_log(h):
     entries = {tuple(entry) for stock in h.answered("stock") for entry in stock["got"]["audit"]}
@@ -880,6 +892,12 @@ for number, title in {
     57: "a restore ends all access",
     62: "quality reports and filters of a stored cohort are exact",
     63: "principal components are right, and always the same bits",
+    64: "an append happens once and wholly, and its versions keep what they share",
+    65: "a job that adopts tiles gives a fresh job's answer",
+    66: "a view is exact, private, and becomes a copy that outlives its parent",
+    67: "an aligned lookup is exact",
+    68: "millions of markers fit, and are exact",
+    69: "PC-Relate loses no pair, and always has the same bits",
 }.items():
     promise(number, title)(lambda h: [])  # only trials observe these
 
@@ -922,6 +940,7 @@ def totals(h):
     yield f"trials: {len(h.by_op['trial'])}; commands: {tally(commands)}"
     yield f"episodes: {tally(note['name'] for note in h.by_op['episode'])}"
     yield f"faults: {len(faults)}: {tally(map(kind, faults))}"
+    yield from (f"{note['name']}: {tally(note['met'])}" for note in h.by_op["script"])
     yield from (f"COULD NOT TRY {note['what']}: {note['error']}" for note in h.by_op["not tried"])
 
 

@@ -30,7 +30,7 @@ SCENES = {
     for each in (
         segments.store_away, segments.lost_segments, old_disks.unmarked_job, old_disks.store_writes,
         access.erasure, uploads.transfers, room.cramped, room.overflowing, pool.headless, pool.crowd,
-        analyses.analyses,
+        analyses.analyses, pool.lost_rack, pool.deputies,
     )
 }  # fmt: skip
 EPISODES = (

@@ -55,14 +55,14 @@ class Record:
 
     def call(self, op, function, **asked):
         """Returns the function's answer, a dict, or None if it raised."""
-        self._open[threading.get_ident()] = call = {"op": op, "t0": self.now(), **asked}
+        self._open[key := object()] = call = {"op": op, "t0": self.now(), **asked}
         try:
             ending = {"outcome": "ok", "got": function() or {}}
         except Exception as error:
             outcome = next((name for kind, name in OUTCOMES.items() if isinstance(error, kind)), "crash")
             text = traceback.format_exc()[-1500:] if outcome == "crash" else str(error)[:400]
             ending = {"outcome": outcome, "reason": getattr(error, "reason", None), "error": text}
-        del self._open[threading.get_ident()]
+        del self._open[key]
         self.note(**call, **ending)
         return ending.get("got")
 

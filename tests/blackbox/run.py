@@ -45,6 +45,8 @@ def arguments():
     parser.add_argument(
         "--restore", choices=["kept", "ended", "none"], help="only the restore that leaves access so, or none"
     )
+    parser.add_argument("--scripts", help="only these users of scripts/; --no-trials leaves out all")
+    parser.add_argument("--racks", help="passed on to `kinmul up`")
     parser.add_argument("--coordinators", help="passed on to `kinmul up`")
     parser.add_argument("--set", action="append", default=[], help="passed on to `kinmul up`")
     parser.add_argument(
@@ -89,6 +91,16 @@ def run_trials(record, shell, trials, only):
         attempt(trials.only_disk_is_old, role)
 
 
+def scripted_users(options, world, folder):
+    from scripts.growing import Adoptions, Appends
+    from scripts.relating import Relatives
+    from scripts.viewing import Genomes, Lookups, Views
+
+    kinds = {each.__name__.lower(): each for each in (Appends, Adoptions, Views, Lookups, Genomes, Relatives)}
+    names = options.scripts.split(",") if options.scripts else [] if options.no_trials else kinds
+    return [kinds[name](world, folder, options.seed) for name in names]
+
+
 def record_history(options, folder):
     from backups import Backups
     from cluster import Cluster
@@ -107,6 +119,7 @@ def record_history(options, folder):
     layout = ["--replicated", "--set", "store.capacity_bytes=4e9"] * options.replicated
     layout += ["--tls"] * options.tls
     layout += ["--coordinators", options.coordinators] * bool(options.coordinators)
+    layout += ["--racks", options.racks] * bool(options.racks)
     with Cluster(folder, flags + machines + layout, own_disks=not options.no_disks) as cluster:
         record = Record(folder)
         threading.excepthook = record.thread_died
@@ -116,8 +129,10 @@ def record_history(options, folder):
         faults, backups = Faults(cluster, world, trials, options.seed), Backups(cluster, world)
         readers = Courier(cluster, world, options.seed), Screener(world, "probe", f"{options.seed} screen")
         faults.settle()
+        scripts = scripted_users(options, world, folder)
         threads = [
-            threading.Thread(target=each.run, daemon=True) for each in (backups, shell, trials, *readers)
+            threading.Thread(target=each.run, daemon=True)
+            for each in (backups, shell, trials, *readers, *scripts)
         ]
         for user in USERS:
             for timeout in (6, 75):  # the impatient thread leaves calls whose outcome is unknown
@@ -135,12 +150,14 @@ def record_history(options, folder):
         for thread in threads:
             thread.join(200)
         faults.audit()
+        for script in scripts:
+            record.attempt(script.conclude, trials)
         if not options.no_trials:
             run_trials(record, shell, trials, options.trials)
         shell.tidy()
     for access in ("kept", "ended"):
         if (options.restore or ("kept" if options.no_trials else access)) == access:
-            record.attempt(backups.restore, faults, [*flags, "--worker-nodes", "3"], access)
+            record.attempt(backups.restore, faults, [*flags, "--worker-nodes", "3"], access, scripts)
     backups.tidy()
     record.close()
 

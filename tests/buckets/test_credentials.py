@@ -14,6 +14,7 @@ from kinmul.net.policy import TryAgain
 from kinmul.store import credentials, keys, signatures
 from kinmul.store.client import Store
 from tests.buckets.mock import config_for, serving
+from tests.store.signed import download_urls, upload_urls
 from tests.waiting import wait_until
 
 KEY = keys.staged("cohort", 0)
@@ -40,8 +41,8 @@ async def signers(store, s3):
     """Whose token and secret are behind a node's own request, a signed upload and a signed download."""
     s3.heard.clear()
     await store.put("probes/a", b"?")
-    httpx.put(store.upload_urls([(KEY, 1)], 60)[0][0], content=b"?", trust_env=False)
-    httpx.get((await store.download_urls([KEY], 60))[0][0], trust_env=False)
+    httpx.put(upload_urls(store, [(KEY, 1)], 60)[0][0], content=b"?", trust_env=False)
+    httpx.get((await download_urls(store, [KEY], 60))[0][0], trust_env=False)
     names = set()
     for request in s3.heard:
         headers = {name.lower(): value for name, value in request.headers.items()}
@@ -70,7 +71,7 @@ async def test_keys_are_renewed_before_they_end_and_outlast_a_failed_renewal(tmp
 
         clock.now += 400
         with pytest.raises(Unavailable, match="store_credentials_command exited with 1"):
-            store.upload_urls([(KEY, 1)], 60)
+            upload_urls(store, [(KEY, 1)], 60)
         waiting = asyncio.create_task(signers(store, s3))
         issue(file, "third", clock.now + 100_000)
         while not waiting.done():

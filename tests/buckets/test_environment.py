@@ -5,13 +5,14 @@ import pytest
 from kinmul.store import upload_guard
 from kinmul.store.client import Store
 from tests.buckets.mock import config_for, serving
+from tests.store.signed import download_urls
 
 
 async def use(config):
     store = Store(config, deadline_s=20)
     await store.put("probes/a", b"?")
     assert await upload_guard.problem(config, config.store_urls) == ""
-    return (await store.download_urls(["probes/a"], 60))[0][0]
+    return (await download_urls(store, ["probes/a"], 60))[0][0]
 
 
 @pytest.mark.parametrize("host", ["127.0.0.1", "localhost"])

@@ -15,6 +15,7 @@ from tests.buckets import minio as rig
 from tests.buckets.mock import config_for
 from tests.client.support import run
 from tests.cluster import running
+from tests.store.signed import download_urls, upload_urls
 
 
 @pytest.fixture(scope="module")
@@ -110,7 +111,7 @@ async def test_virtual_hosted_requests_and_urls_are_signed_rightly(minio):
     settings = minio.bucket() | hosted | {"external.store_proxy": minio.url}
     assert await asyncio.to_thread(said, settings) == ""
     store, key = Store(config_of(settings)), keys.staged("hosted", 0)
-    [[put]], [[get]] = store.upload_urls([(key, 4)], 600), await store.download_urls([key], 600)
+    [[put]], [[get]] = upload_urls(store, [(key, 4)], 600), await download_urls(store, [key], 600)
     assert {put.partition("?")[0], get.partition("?")[0]} == {
         f"http://{settings['bucket']}.{rig.DOMAIN}/{key}"
     }

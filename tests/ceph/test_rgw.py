@@ -24,6 +24,7 @@ from tests.ceph.rig import Ceph
 from tests.client.support import run
 from tests.cluster import Cluster, running, wait_until
 from tests.matrices import cohort, product
+from tests.store.signed import download_urls, upload_urls
 
 STAGED = keys.staged("mine", 0)
 EVERYONE = "uri=http://acs.amazonaws.com/groups/global/AllUsers"
@@ -114,7 +115,7 @@ async def test_a_signed_put_writes_its_size_to_its_key_and_nothing_else(
         {"x-amz-acl": "public-read"},
         *({f"x-amz-grant-{right}": EVERYONE} for right in ("read", "write-acp", "full-control")),
     ]
-    [urls] = store.upload_urls([(STAGED, 4)], 60)
+    [urls] = upload_urls(store, [(STAGED, 4)], 60)
     for url in urls:
         tricks = [
             http.put(url, content=b"x"),
@@ -131,8 +132,6 @@ async def test_a_signed_put_writes_its_size_to_its_key_and_nothing_else(
     assert await store.keys(keys.STAGING) == []
     http.put(urls[0], content=b"mine").raise_for_status()
     assert [await store.get(STAGED), await store.get(key)] == [b"mine", secret]
-    with pytest.raises(ValueError, match="empty"):  # RGW would let it copy a range, whatever the policy says
-        store.upload_urls([(STAGED, 0)], 60)
 
 
 async def test_an_upload_made_unreadable_is_blamed_on_the_uploader_and_not_on_the_store(
@@ -144,7 +143,7 @@ async def test_an_upload_made_unreadable_is_blamed_on_the_uploader_and_not_on_th
         b"x-amz-server-side-encryption-customer-key": b64encode(secret),
         b"x-amz-server-side-encryption-customer-key-md5": b64encode(hashlib.md5(secret).digest()),
     }
-    [[url, _]] = store.upload_urls([(STAGED, 4)], 60)
+    [[url, _]] = upload_urls(store, [(STAGED, 4)], 60)
     for headers in (encrypted, {b"cache-control": b"\xff"}, {b"content-type": b"\xff"}):
         http.put(url, headers=headers, content=b"four").raise_for_status()
         with pytest.raises(Corrupt):
@@ -154,7 +153,7 @@ async def test_an_upload_made_unreadable_is_blamed_on_the_uploader_and_not_on_th
 async def test_a_signed_get_reads_its_key_until_it_expires(config: Config, http: httpx.Client) -> None:
     store, (key, data), (other, other_data) = Store(config), tile(), tile()
     await asyncio.gather(store.put(key, data), store.put(other, other_data))
-    [urls], [[brief, _]] = await store.download_urls([key], 60), await store.download_urls([key], 1)
+    [urls], [[brief, _]] = await download_urls(store, [key], 60), await download_urls(store, [key], 1)
     for url in urls:
         assert http.get(url).content == data
         tricks = [http.get(url.replace(key, other)), http.get(url.partition("?")[0]), http.delete(url)]

@@ -56,6 +56,7 @@ class Job:
     copies: int = 0  # of one sample, at the start of each cohort. Every ninth sample is then one too
     twins: bool = False  # every 40th sample of each cohort is the same person
     form: Form | None = None  # for the kernel, where it would choose another for such small blocks
+    spans: bool = False  # the plan splits the markers
 
 
 # Between them they reach every form of the kernel, and every branch of the encoder and the decoder.
@@ -111,6 +112,7 @@ JOBS = {
     ),
     "above": Job("grid", 2, 2, (0, 3, 4, 5), WORDS, 9001, reducer="above", minimum=9000, twins=True),
     "above most": Job("grid", 2, 2, (0, 3, 4, 5), WORDS, 9001, reducer="above", minimum=7200),
+    "spans": Job("grid", 2, 2, (0, 3, 4, 5), WORDS, markers=140_001, spans=True),
     "long parity": Job("grid", 2, 2, (0, 1, 2, 7), WORDS, markers=200_001),
 }
 
@@ -279,6 +281,7 @@ def _plan(job: Job, a: CohortFacts, b: CohortFacts, rounding: terms.Rounding | N
         primes=job.primes,
         block_shape=TILE if job.basis == "grid" else (TILE[0] // job.p, TILE[1] // job.q),
         stripe_bands=(2, 2),
+        splits_markers=job.spans,
     )
 
 

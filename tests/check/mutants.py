@@ -311,8 +311,8 @@ _BUGS = {
     "worker/tasks/screening.py": {
         "the other products in reverse": ("context, others,", "context, others[::-1],", "crowded"),
         "a recount takes the first band": (
-            "range(real.start, real.start + height)",
-            "range(height)",
+            "range(first, first + size)",
+            "range(size)",
             "screen parity",
         ),
     },
@@ -350,12 +350,13 @@ _BUGS = {
     },
     "worker/tasks/products.py": {
         "a raw reply's codings swapped": (
-            "(each.left, each.right), context",
-            "(each.right, each.left), context",
+            "(each.left, each.right), len(",
+            "(each.right, each.left), len(",
             "raw missing",
         ),
     },
     "worker/tasks/multiplying.py": {
+        "a parity has only its last span": ("if markers.start else", "if False else", "spans"),
         "a piece from the wrong place": ("bands[1].index(column) * width", "0", "rare"),
     },
 }

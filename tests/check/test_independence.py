@@ -63,7 +63,7 @@ def among(functions: set[str], *prefixes: str) -> set[str]:
     return {function for function in functions if function.startswith(prefixes)}
 
 
-@pytest.mark.parametrize("job", ["spares", "parity"])
+@pytest.mark.parametrize("job", ["spares", "parity", "spans"])
 async def test_the_product_the_check_and_verify_run_no_code_of_each_other(job, recorder, tmp_path):
     rig = Rig(JOBS[job], tmp_path)
     await rig.start()
@@ -121,6 +121,6 @@ async def test_the_check_of_a_relationship_matrix_makes_its_own_terms(recorder, 
         digests = await rig.make_tiles()
     with recorder.watching() as check:
         assert [await rig.check(tile) for tile in digests] == ["done"] * 4
-    terms = "analyses/grm.py:GrmReducer.terms", "analyses/terms.py:_cut", "analyses/terms.py:unpack_counts"
+    terms = "analyses/grm.py:GrmReducer.terms_of_some", "analyses/terms.py:_cut", "analyses/grm.py:_moments"
     assert among(product, *terms) >= set(terms) and not among(product, "check/")
     assert among(check, "check/terms.py") and among(check, *PRODUCT, *terms) <= HOUSEKEEPING

@@ -240,3 +240,21 @@ def test_real_halves_on_different_genome_builds_are_refused(run, europeans):
     refusal = run("kinship a.bed b.bed --align --min 0.0442 --out x.kin0", succeeds=False).stderr
     assert "of 54,051 markers" in refusal and "genome build" in refusal
     assert not list(Path().glob("x.*"))
+
+
+def test_detached_jobs_are_fetched_later_with_the_same_files(run, cluster):
+    write(study(41, 503), Path("a.bed"))
+    for asked, written, files in (
+        ("kinship a.bed --min 0", "-o {0}.kin0 --unrelated {0}.keep", [".kin0", ".keep"]),
+        ("grm a.bed", "-o {0} --format gemma", [".grm.txt"]),
+    ):
+        assert "--detach" in run(f"{asked} --detach -o never", succeeds=False).stderr
+        job = run(f"{asked} --detach").stdout.strip()
+        run(f"fetch {job} {written.format('later')}")
+        run(f"{asked} {written.format('now')}")
+        assert all(Path(f"later{each}").read_text() == Path(f"now{each}").read_text() for each in files)
+    assert "--unrelated" in run(f"fetch {job} -o never --unrelated nor", succeeds=False).stderr
+    client = cluster.connect()
+    client.job(kinmul.kinship("a.bed", min=0, client=client, detach=True).id).result().save("python.kin0")
+    assert Path("python.kin0").read_text() == Path("now.kin0").read_text()
+    assert kinmul.grm("a.bed", client, detach=True).result().shape == (41, 41)

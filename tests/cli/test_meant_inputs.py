@@ -200,7 +200,7 @@ def test_labels_forge_no_rows_and_send_nothing_to_the_terminal(client, capsys):
         with pytest.raises(kinmul.Refused, match="control character"):
             labels.pack(models.Labels(**given), 14, 200)
     for result in (kinmul.kinship(FRAME, client=client), kinmul.grm(FRAME, client)):
-        result.labelled = result.labelled.model_copy(update={"row_samples": forged})  # as once was stored
+        result._noted = result._noted.model_copy(update={"row_samples": forged})  # as once was stored
         with pytest.raises(kinmul.Refused, match="control character"):
             result.save("forged")
     remark("\x1b]0;a title\x07")

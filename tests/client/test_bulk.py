@@ -1,4 +1,4 @@
-"""The transport for downloads, against a server that misbehaves."""
+"""The transport for downloads and uploads, against a server that misbehaves."""
 
 import ssl
 import threading
@@ -26,6 +26,13 @@ def server():
             self.close_connection = self.path in ("/short", "/last")
             self.wfile.write(BODY)
 
+        def do_PUT(self):
+            server.peers.append(self.client_address)
+            self.close_connection = refused = self.path == "/refused"
+            self.send_response(403 if refused else 200 if self.rfile.read(len(BODY)) == BODY else 400)
+            self.send_header("Content-Length", "0")
+            self.end_headers()
+
         def log_message(self, *_):
             pass
 
@@ -46,6 +53,16 @@ def http(server):
 def test_a_connection_is_used_again_until_its_server_closes_it(server, http):
     assert [http.get(path).content for path in ("/", "/last", "/")] == [BODY] * 3
     assert server.peers[0] == server.peers[1] != server.peers[2]
+
+
+def test_a_body_is_sent_again_if_its_connection_had_been_closed(server, http):
+    http.get("/last")
+    assert [http.put("/", content=BODY).status_code for _ in range(2)] == [200, 200]
+    assert server.peers[0] != server.peers[1] == server.peers[2]
+
+
+def test_a_refusal_is_heard_although_the_body_was_not_taken(http):
+    assert http.put("/refused", content=10 * BODY).status_code == 403
 
 
 def test_the_rest_of_an_abandoned_answer_is_not_taken_for_the_next(server, http):

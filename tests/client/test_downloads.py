@@ -39,6 +39,7 @@ class Service:
     def __init__(self):
         self.segments, self.objects, self.asked, self.ranges, self.streams = {}, {}, [], [], None
         self.connections = SimpleNamespace(chunks=Policy("gateway", min_delay_s=60), trusting=lambda _: None)
+        self.connections.watching_gateways = lambda _: lambda _: float("inf")
         for first in range(SIDE):
             made = [MadeTile(n, len(TILES[n]), digest(TILES[n]), "") for n in range(first, SIDE**2, SIDE)]
             data = b"".join(TILES[each.tile] for each in made)

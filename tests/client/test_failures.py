@@ -1,5 +1,6 @@
 """The client while coordinators freeze, die, or act and then lose their answer."""
 
+import asyncio
 import itertools
 import json
 import re
@@ -13,11 +14,13 @@ import pytest
 
 import kinmul
 from kinmul.client.cohorts.sending import Sender
-from kinmul.data.chunks import chunk_count
+from kinmul.data.chunks import chunk_count, digest
 from kinmul.store import keys
+from kinmul.store.client import Store
 from tests import matrices
+from tests.api.caller import packed_chunks
 from tests.client.relay import relay
-from tests.client.support import erase, expired_like
+from tests.client.support import erase, expired_like, overwrite
 from tests.cluster import running, wait_until
 
 SMALL = matrices.cohort(50, 40, seed=1)
@@ -247,6 +250,27 @@ def test_chunks_that_the_store_loses_during_an_upload_are_sent_again(cluster):
     with through(cluster, note) as url:
         client = kinmul.connect(url, new_user(cluster))
         assert holds(client, client.upload(TALL, progress=sabotage), TALL)
+
+
+def test_a_chunk_that_is_spoilt_in_the_store_during_an_upload_is_whole_in_the_next(cluster):
+    """A completion does not read its chunks back. The spoilt one must at least never be passed on."""
+    calls, uploads = TALL[: 5 * 4096], []
+    chunk = packed_chunks(calls)[3]
+
+    def note(method, path, answer):
+        uploads.extend([json.loads(answer)["id"]] if path == "/v1/uploads" else [])
+        return answer
+
+    def sabotage(done, total):
+        if done == total:
+            overwrite(cluster, keys.cohort_chunk(uploads[0], digest(chunk)), bytes(len(chunk)))
+
+    with through(cluster, note) as url:
+        client = kinmul.connect(url, new_user(cluster))
+        client.upload(calls, progress=sabotage)
+        again = client.upload(calls)
+        stored = Store(cluster.config).get_chunk(keys.cohort_chunk(again.id, digest(chunk)), digest(chunk))
+        assert bytes(asyncio.run(stored).packed) == chunk and holds(client, again, calls)
 
 
 def test_a_job_that_waits_says_why_and_can_be_cancelled(cluster):

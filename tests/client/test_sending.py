@@ -1,16 +1,22 @@
 """The client's side of a chunk's way to a gateway, against a stand-in for the gateway."""
 
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
+from kinmul.client.cohorts import upload
 from kinmul.client.cohorts.sending import Sender
 from kinmul.client.transport.service import ServiceConnection
+from kinmul.data.cohorts.sources import open_source
 from kinmul.errors import Refused, Unavailable
 from kinmul.net.proof import PROOF_HEADER
 from kinmul.protocol import models
 from tests.buckets.mock import serving
+from tests.cluster import wait_until
 
 
 def sender_to(gateway, timeout_s=20):
@@ -68,3 +74,46 @@ def test_closing_ends_a_chunk_that_is_under_way():
         assert heard.wait(30)
         sender.close()
         assert isinstance(putting.exception(30), InterruptedError)
+
+
+def test_threads_that_wait_for_one_signing_share_its_failure():
+    """Or an upload would wait one timeout for each of its threads."""
+
+    class Counting:
+        def __init__(self):
+            self.lock, self.came = threading.Lock(), []
+
+        def __enter__(self):
+            self.came.append(1)
+            self.lock.acquire()
+
+        def __exit__(self, *_):
+            self.lock.release()
+
+    def call(*_):
+        wait_until(lambda: len(sender._signing.came) == 8, "all threads to wait")
+        raise Unavailable("no coordinator answered")
+
+    service = ServiceConnection("http://127.0.0.1:1", "token", ca=None, timeout_s=20)
+    service.call = Mock(side_effect=call)
+    sender = Sender(service, models.Upload(id="c-1", chunks=8, staged=[]))
+    sender._signing = Counting()
+    with ThreadPoolExecutor(8) as threads:
+        puts = [threads.submit(sender.put, number, b"chunk", "digest") for number in range(8)]
+    assert all(isinstance(each.exception(), Unavailable) for each in puts)
+    assert service.call.call_count == 1
+
+
+def test_an_upload_gives_up_its_further_streams_when_the_store_slows_down():
+    sender, running, seen = SimpleNamespace(is_slow=False), set(), {}
+
+    def send(number):
+        sender.is_slow |= number >= 300
+        running.add(number)
+        seen[number] = len(running)
+        time.sleep(0.05)
+        running.remove(number)
+
+    upload.Uploader(None, open_source([[0]]), None)._for_each(sender, send, range(700))
+    assert len(seen) == 700 and max(seen.values()) <= upload.FAST_STREAMS
+    assert max(seen[number] for number in range(550, 700)) <= upload.STREAMS

@@ -6,7 +6,7 @@ import pytest
 
 import kinmul
 from kinmul.client.export import kin0
-from kinmul.client.export.lines import Names, text
+from kinmul.client.export.lines import Column, Names, text
 from kinmul.client.verify import pair_verification
 from tests.reducers.families import related_cohort
 from tests.reducers.test_kinship_counts import reduce
@@ -22,7 +22,8 @@ HEADER = "#IID1\tIID2\tNSNP\tHETHET\tIBS0\tKINSHIP\tDEGREE\n"
 def lines_of(minimum):
     ids = [str(row) for row in range(len(CALLS))]
     pairs = reduce(CALLS, CALLS, has_missing=True, within=True, minimum=minimum)
-    return text(kin0._columns(Names(ids), Names(ids), pairs)).decode().splitlines(keepends=True)
+    who = [Column(pairs[side], Names(ids)) for side in ("row", "column")]
+    return text([*who, *kin0._columns(pairs)]).decode().splitlines(keepends=True)
 
 
 RELATED, EVERYONE = lines_of(MINIMUM), lines_of(None)

@@ -1,5 +1,6 @@
 """Whose word the coordinator takes for a stored cohort's counts and derived chunks."""
 
+import asyncio
 from types import SimpleNamespace
 
 import msgspec
@@ -10,9 +11,12 @@ from kinmul.coordinator.cohorts import deriving
 from kinmul.coordinator.results.selecting import Selector
 from kinmul.engine.client import CALL_S
 from kinmul.errors import Unavailable
+from kinmul.net.policy import Policy
 from kinmul.planning.plan import CohortFacts
+from kinmul.planning.topology import Topology
 from kinmul.protocol import numbers
 from kinmul.protocol.tasks import PROTOCOL, CountCalls, Derive
+from kinmul.scheduling.health import Health
 
 PARENT = CohortFacts(id="c", digest="d", samples=1, markers=1, max_square_norm=0, missing=0)
 REQUEST = Derive("upload", 0, PARENT, *(numbers.compress([0]),) * 3)
@@ -23,12 +27,12 @@ class Workers:
 
     def __init__(self, **answers):
         self.answers, self.quarantined, self.staged, self.live_count = answers, set(), None, len(answers)
-        self.machines = {name[0] for name in answers}
+        self.health = Health()
+        self.topology = Topology({name[0] for name in answers})
         self.sessions = {
             name: SimpleNamespace(
                 member=SimpleNamespace(name=name, actor=name, machine=name[0], protocol=PROTOCOL),
                 live=answer is not None,
-                slow_until=0,
             )
             for name, answer in answers.items()
         }
@@ -37,7 +41,7 @@ class Workers:
         """A worker is probed if its answer is late, as it can be on a busy machine."""
 
     async def call(self, actor, method, payload):
-        if self.answers[actor] in msgspec.msgpack.decode(payload, type=Derive).stage_if:
+        if self.answers[actor] in msgspec.msgpack.decode(payload, type=Derive).store_if:
             self.staged = self.answers[actor]
         return self.answers[actor]
 
@@ -46,6 +50,15 @@ class Workers:
 
     def ban(self, name):
         pass
+
+    async def select(self):
+        async def call(actor, method, payload):
+            return msgspec.msgpack.encode([self.answers[actor]])
+
+        plan = SimpleNamespace(samples_of=lambda _: [range(1)] * 2, tile_shape=(1, 1), markers=1)
+        names = dict.fromkeys(("table_id", "digest", "object", "source"), "")
+        segment = SimpleNamespace(**names, start=0, holders={}, parts={0: (0, 1, "")})
+        return (await Selector(self, SimpleNamespace(call=call)).select(plan, {0: segment}, 1))[0]
 
     async def derive(self):
         return await deriving.Deriver(self, self, self).derive("user", [REQUEST])
@@ -90,10 +103,44 @@ async def test_one_machines_word_is_not_enough_once_the_other_has_left(monkeypat
     monkeypatch.setattr(deriving, "SLOWEST_BYTES_S", 1000)
     monkeypatch.setattr(deriving, "LATE_S", 0.01)
     workers = Workers(a1=b"bad", a2=b"bad")
-    workers.machines.add("b")
+    workers.topology.machines.add("b")
     with pytest.raises(Unavailable, match="only 1 answered"):
         await workers.derive()
-    assert Selector(workers, workers)._two_sides(()) == (["a1"], [])
+    assert await workers.select() is None
+
+
+async def test_large_entries_are_those_that_two_machines_find_and_nobody_is_blamed():
+    workers = Workers(a1=b"bad", a2=b"bad", b=b"good", c=b"good")
+    assert {await workers.select() for _ in range(50)} == {b"good"} and not workers.quarantined
+
+
+async def test_a_silent_worker_is_passed_while_it_is_live_and_no_backup_is_due(monkeypatch):
+    monkeypatch.setattr(deriving, "Policy", lambda name, **_: Policy(name, min_delay_s=1e6))
+    monkeypatch.setattr(deriving, "DEADLINE_S", 1e6)
+    workers, frozen = Workers(a=b"good", b=b"good", c=b"good"), []
+    call = workers.call
+
+    async def freeze_the_first(actor, *rest):
+        if not frozen:
+            frozen.append(actor)
+            workers.health.fell_silent(actor)
+        return await (asyncio.Event().wait() if actor in frozen else call(actor, *rest))
+
+    workers.call = freeze_the_first
+    assert await workers.derive() == ["good"]
+
+
+async def test_two_machines_count_at_the_same_time(monkeypatch):
+    monkeypatch.setattr(deriving, "LATE_S", 1e6)
+    monkeypatch.setattr(deriving, "DEADLINE_S", 1e6)
+    workers, both = Workers(a1=b"", a2=b"", b=b""), asyncio.Barrier(2)
+
+    async def call(actor, method, payload):
+        await both.wait()
+        return bytes(32)
+
+    workers.call = call
+    assert not (await deriving.Deriver(workers, workers, workers).count("user", PARENT)).any()
 
 
 @pytest.mark.parametrize(("samples", "requests"), [(500, 1), (10_000, 8), (100_000, 49)])

@@ -2,9 +2,10 @@
 
 import contextlib
 
+import httpx
 import pytest
 
-from tests.cluster import wait_until
+from tests.cluster import Node, wait_until
 from tests.coordinator.long_job import exact, uploaded
 
 
@@ -121,3 +122,20 @@ def test_a_job_ends_without_workers_that_are_frozen_before_its_first_product(ser
             service[0][job.report()["workers"][place]].freeze()
     assert job.info.plan.scheme == scheme
     assert scheme == "polynomial" or job.info.tiles.decoded == 0
+
+
+def test_a_frozen_coordinator_is_missed_and_its_gateway_is_no_longer_offered(service, submit):
+    cluster, job = service[0], submit()
+    job.wait(200)
+    first = f"http://127.0.0.1:{cluster['coordinator-0'].ports[0]}"
+
+    def gateways():
+        headers = {"Authorization": f"Bearer {cluster.token}"}
+        answer = httpx.post(
+            f"{first}/v1/jobs/{job.id}/urls", json={"chunks": [0]}, headers=headers, timeout=60
+        )
+        return len(answer.json()["urls"][0])
+
+    for change, offered in (Node.thaw, 2), (Node.freeze, 1), (Node.thaw, 2):
+        change(cluster["coordinator-1"])
+        wait_until(lambda offered=offered: gateways() == offered, f"{offered} gateways")

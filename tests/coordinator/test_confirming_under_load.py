@@ -15,8 +15,10 @@ import pytest
 from kinmul.coordinator.cohorts import confirming
 from kinmul.data.chunks import Chunk, chunk_rows, digest
 from kinmul.errors import Refused, Unavailable
+from kinmul.planning.topology import Topology
 from kinmul.pool.spreading import Homes
 from kinmul.protocol.tasks import Address, Confirm
+from kinmul.scheduling.health import Health
 from kinmul.store.client import Missing
 from kinmul.worker.requests.confirming import Confirmations
 
@@ -26,16 +28,17 @@ CHUNK = bytes(chunk_rows(MARKERS))
 
 class Service:
     def __init__(self, workers=40):
-        self.reads = Counter()  # of staged chunks
+        self.reads = Counter()  # of chunks
         self.open = asyncio.Event()
         self.lost = False
         self.frozen = set()
         self.probes = 0
         self.live_count = workers
-        self.machines = {"one"}
+        self.health = Health()
+        self.topology = Topology({"one"})
         names = [f"worker-{n}" for n in range(workers)]
         self.sessions = {
-            n: SimpleNamespace(member=SimpleNamespace(actor=n), live=True, slow_until=0) for n in names
+            n: SimpleNamespace(member=SimpleNamespace(name=n, actor=n), live=True) for n in names
         }
         self.homes = Homes([Address(name, "", 0) for name in names])
         equipment = SimpleNamespace(store=self, inputs=SimpleNamespace(adopt=self.put, peek=self.peek))
@@ -60,7 +63,7 @@ class Service:
         )
 
     async def get_chunk(self, key, _, size=None):
-        self.reads[key] += key.startswith("staging/")
+        self.reads[key] += key.startswith("cohorts/")
         await self.open.wait()
         if self.lost:
             raise Missing(key)

@@ -20,6 +20,7 @@ from kinmul.protocol import models
 from kinmul.protocol.members import Member
 from kinmul.protocol.tasks import PROTOCOL, Assignment, Report
 from kinmul.scheduling.events import TimePassed
+from kinmul.scheduling.health import Health
 from kinmul.scheduling.job import JobScheduler
 from kinmul.scheduling.state import SlotState
 from tests.scheduling import examples
@@ -60,8 +61,6 @@ async def thousand():
     made.set_members(member(number, "apart" if number == 777 else "large") for number in range(1000))
     made.tick()
     await settle()
-    for session in made.sessions.values():
-        session.slow_until = 0
     yield made, workers
     made.set_members([])
 
@@ -90,6 +89,20 @@ async def test_a_worker_that_another_misses_is_called_and_avoided_until_it_answe
     await settle()
     assert (engine.calls - before).keys() == {"worker-1", "worker-2"}
     assert [each.name for each in workers.views() if each.slow] == ["worker-2"]
+    held.set_result(Report())
+    await settle()
+    assert not any(each.slow for each in workers.views())
+
+
+async def test_jobs_and_fetches_stop_counting_on_a_silent_worker_while_it_is_still_live(thousand):
+    workers, engine = thousand
+    told, held = asyncio.Queue(), engine.held["worker-2"]
+    job = Mock(assignment_for=lambda *_, **__: None, load_on=lambda _: None, worker_silent=told.put_nowait)
+    workers.sessions["worker-2"].tenants["job"] = job
+    workers.send("worker-2")
+    assert await told.get() == "worker-2"
+    assert [(each.name, each.live) for each in workers.views() if each.slow] == [("worker-2", True)]
+    assert [each.name for each in workers._list_shunned(0)] == ["worker-2"]
     held.set_result(Report())
     await settle()
     assert not any(each.slow for each in workers.views())
@@ -148,8 +161,7 @@ async def test_new_jobs_avoid_a_worker_that_is_cut_off_from_the_others(thousand)
         for name, others in missed.items():
             workers.held[name].set_result(Report(silent=tuple((other, 1.0) for other in others)))
             await settle()
-        for session in made.sessions.values():
-            session.slow_until = 0
+        made.health = Health()
         made.tick()
         return [(view.name, view.side) for view in made.views() if view.slow]
 

@@ -7,7 +7,9 @@ import pytest
 
 from kinmul.config import PolicySettings, WorkerSettings
 from kinmul.coordinator import runner
+from kinmul.coordinator.jobs.pulse import MISSED_BEATS, Silences
 from kinmul.errors import Unavailable
+from kinmul.ledger.records.pulses import Reading
 from tests.ledger.conftest import desk, long_deadline, server  # noqa: F401
 
 pytestmark = pytest.mark.usefixtures("long_deadline")
@@ -139,3 +141,44 @@ async def test_jobs_of_one_size_cannot_take_all_of_a_coordinators_places(rig, ma
     assert await running_after(8, many) == 8
     assert await running_after(3, 1) == 10
     assert await running_after(1, other) == 11
+
+
+@pytest.mark.parametrize(
+    ("ran_s", "silent", "held_by"),
+    [(0, "owner", ("other", 2)), (600, "owner", ("owner", 1)), (0, "third", ("owner", 1))],
+    ids=["young", "old", "another's silence"],
+)
+async def test_a_silent_owner_loses_only_jobs_that_had_run_for_less_than_its_silence(
+    rig, ran_s, silent, held_by
+):
+    rig.desk.server.sql(f"UPDATE jobs SET started_at = now() - interval '{ran_s + 60} s'")
+    await rig.desk.ledger.pulses.end_leases({silent: 60})
+    await rig.other._claim()
+    assert await rig.held_by() == held_by
+
+
+async def test_coordinators_that_fall_silent_in_turn_move_a_job_only_once(rig):
+    for silent, taker in ("owner", rig.other), ("other", rig.owner):
+        await rig.desk.ledger.pulses.end_leases({silent: 60})
+        await taker._claim()
+    assert await rig.held_by() == ("other", 2)
+
+
+async def test_silence_is_counted_in_the_observers_own_beats_and_ends_with_one_beat(desk):  # noqa: F811
+    pulses, silences = desk.ledger.pulses, Silences()
+
+    async def silent_after(beats):
+        return [set(silences.after(await pulses.beat("observer"))) for _ in range(beats)][-1]
+
+    await silent_after(1)
+    for _ in range(2):
+        await pulses.beat("owner")
+        assert await silent_after(MISSED_BEATS) == set()
+        assert await silent_after(1) == {"owner"}
+
+
+def test_a_coordinator_that_is_slow_to_find_a_restarted_ledger_is_not_silent():
+    silences = Silences()
+    for beat in range(3):
+        silences.after(Reading("before", {"observer": beat, "owner": beat}))
+    assert not any(silences.after(Reading("after", {"observer": beat, "owner": 2})) for beat in range(100))

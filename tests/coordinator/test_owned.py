@@ -12,6 +12,7 @@ from kinmul.errors import Unavailable
 from kinmul.ledger.records.ownership import Claim, Fenced
 from kinmul.planning.plan import Request
 from kinmul.planning.planner import plan
+from kinmul.planning.topology import Topology
 from kinmul.pool.sessions import Pool
 from kinmul.protocol.members import Member
 from kinmul.protocol.tasks import PROTOCOL, Report
@@ -73,7 +74,9 @@ def started(ledger) -> OwnedJob:
     sessions = {
         view.name: Mock(member=Mock(host="h", port=1), tenants={}, backlog_s=lambda _: 0) for view in views
     }
-    workers = Mock(sessions=sessions, views=lambda *_: views, round_trip_s=0, lag_s=0, machines={"m0", "m1"})
+    workers = Mock(
+        sessions=sessions, views=lambda *_: views, round_trip_s=0, lag_s=0, topology=Topology({"m0", "m1"})
+    )
     owner = OwnedJob(Claim("job", "ada", 1, PLAN, 0, {}), workers, ledger, Watchdog())
     owner.tick()
     return owner

@@ -18,13 +18,16 @@ LIMITS = [
     ("kinmul.scheduling.policies.lateness", "SLACK_S"),
     ("kinmul.scheduling.policies.tiles", "SILENCE_S"),
     ("kinmul.pool.sessions", "GRACE_S"),
-    ("kinmul.pool.sessions", "SLOW_FACTOR"),
+    ("kinmul.pool.sessions", "SILENT_S"),
+    ("kinmul.scheduling.health", "SLOW_FACTOR"),
+    ("kinmul.scheduling.health", "PASSED_BY"),
 ]
 SITE = f"""
 import importlib, sys
 if sys.orig_argv[-2:] == ["kinmul.ops.nodes.programs", "coordinator"]:
     for module, name in {LIMITS!r}:
         setattr(importlib.import_module(module), name, 1e6)
+    importlib.import_module("kinmul.scheduling.health").SLOW_S = 0  # for which a missed worker is avoided
 """
 MARKERS = 701
 A, B = matrices.cohort(203, MARKERS, 1), matrices.cohort(157, MARKERS, 2)  # neither fills its last block

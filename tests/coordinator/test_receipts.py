@@ -12,6 +12,7 @@ import pytest
 from kinmul.client.cohorts import deriving
 from kinmul.client.transport.service import ServiceConnection
 from kinmul.coordinator.api import deriving as routes
+from kinmul.coordinator.cohorts import choosing
 from kinmul.coordinator.cohorts.deriving import Deriver
 from kinmul.data import chunks
 from kinmul.errors import Corrupt, Refused
@@ -40,7 +41,7 @@ class Service(Workers):
     def __init__(self, fault):
         super().__init__(a=b"", b=b"")
         self.fault, self.runner = fault, SimpleNamespace(deriver=Deriver(self, self, self))
-        self.store = AsyncMock()
+        self.store, self.ledger = AsyncMock(), AsyncMock()
 
     async def call(self, actor, method, payload):
         async def rows(cohort, chosen, _):
@@ -72,11 +73,11 @@ class Connection:
 
 @pytest.fixture
 def derive(monkeypatch):
-    upload = SimpleNamespace(id="u", parent="c", samples=20, markers=16, state="staging")
+    upload = SimpleNamespace(id="u", parent="c", samples=20, markers=16, state="staging", choice=None)
     monkeypatch.setattr(routes, "find_upload", AsyncMock(return_value=upload))
     monkeypatch.setattr(routes, "claim_bucket_once", AsyncMock())
     monkeypatch.setattr(routes, "read_cohort", AsyncMock(return_value=SimpleNamespace(facts=PARENT)))
-    for module in routes, chunks:
+    for module in routes, choosing, chunks:
         monkeypatch.setattr(module, "chunk_rows", lambda _: 8)
     monkeypatch.setattr(deriving, "BATCH", 2)
     monkeypatch.setattr(deriving, "labels_of", lambda _: models.Labels())

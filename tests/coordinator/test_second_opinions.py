@@ -10,6 +10,7 @@ from kinmul.coordinator.cohorts import confirming
 from kinmul.data import chunk_counts
 from kinmul.data.chunks import digest
 from kinmul.errors import Unavailable
+from kinmul.planning.topology import Topology
 from kinmul.protocol.tasks import Confirmed
 from tests.coordinator.test_confirming_under_load import CHUNK, MARKERS, Service
 
@@ -30,7 +31,8 @@ class Machines(Service):
         for number, session in enumerate(self.sessions.values()):
             session.member.machine = f"m{number // 3}"
         order = [self.sessions[each.name].member.machine for each in self.homes.of(digest(CHUNK), 3 * count)]
-        self.machines, self.faulty, self.answer = set(order), list(dict.fromkeys(order))[place], answer
+        self.topology = Topology(frozenset(order))
+        self.faulty, self.answer = list(dict.fromkeys(order))[place], answer
         self.members, self.banned = AsyncMock(), []
 
     def confirm(self):

@@ -8,7 +8,9 @@ from kinmul.data.chunks import digest
 from kinmul.ledger.records.ownership import Claim
 from kinmul.planning import planner
 from kinmul.planning.plan import Request
+from kinmul.planning.topology import Topology
 from kinmul.protocol.tasks import Multiply, Outcome
+from kinmul.scheduling.health import Health
 from kinmul.worker.segments.tile_files import TileFiles
 from tests.scheduling.examples import cohort, pool
 
@@ -22,7 +24,14 @@ def claim():
         view.name: Mock(member=Mock(host="h", port=1), tenants={}, releases=[], backlog_s=lambda _: 0)
         for view in VIEWS
     }
-    workers = Mock(sessions=sessions, views=lambda *_: VIEWS, round_trip_s=0, lag_s=0, machines={"m0", "m1"})
+    workers = Mock(
+        sessions=sessions,
+        views=lambda *_: VIEWS,
+        round_trip_s=0,
+        lag_s=0,
+        topology=Topology({"m0", "m1"}),
+        health=Health(),
+    )
     owner = OwnedJob(Claim("job", "ada", 1, PLAN, 0, {}), workers, AsyncMock(), Watchdog())
     owner.tick()
     tasks = ((name, task) for name in sessions for task in owner.assignment_for(name).tasks)

@@ -10,6 +10,7 @@ from kinmul.coordinator.jobs.watchdog import Watchdog
 from kinmul.ledger.records.ownership import Claim
 from kinmul.planning import planner
 from kinmul.planning.plan import Request
+from kinmul.planning.topology import Topology
 from kinmul.protocol.tasks import Check, Decode, Multiply, Outcome
 from kinmul.protocol.vouchers import voucher
 from tests.scheduling.examples import cohort, pool
@@ -29,7 +30,7 @@ async def run(faulty, spoil, views=None, code=None, *, ends=True):
         for view in views
     }
     workers = Mock(sessions=sessions, views=lambda *_: views, round_trip_s=0, lag_s=0)
-    workers.machines = {view.machine for view in views}
+    workers.topology = Topology(frozenset(view.machine for view in views))
     owner = OwnedJob(Claim("job", "ada", 1, plan, 0, {}), workers, AsyncMock(), Watchdog())
     owner.tick()
     job, made, struck = owner._scheduler, {}, 0

@@ -19,6 +19,7 @@ from kinmul.errors import Refused, Unavailable
 from kinmul.store import keys
 from kinmul.store.client import Store
 from tests.store.rig import Stores, chunk, fill, on_disks, unreadable
+from tests.store.signed import download_urls, upload_urls
 
 NAME = "store-0"
 
@@ -44,7 +45,7 @@ def s3(stores):
 async def test_any_range_is_read_and_only_those_with_a_rotted_block_fail(stores):
     store, (key, data) = Store(stores.config), chunk("ranges", 3 * PIECE + 5)
     await store.put(key, data)
-    [[url]] = await store.download_urls([key], 600)
+    [[url]] = await download_urls(store, [key], 600)
     edges = 0, 1, BLOCK - 1, BLOCK, PIECE + 1, 3 * PIECE, len(data) - 1
     with httpx.Client(trust_env=False, timeout=60) as http:
 
@@ -102,7 +103,7 @@ async def test_a_large_object_passes_through_in_little_memory(stores):
         return sum(1024 * int(Path(path).read_text().partition("VmHWM:")[2].split()[0]) for path in status)
 
     store, key, piece, before = Store(stores.config), keys.staged("large", 0), os.urandom(MIB), peak()
-    [[put]], [[get]] = store.upload_urls([(key, 300 * MIB)], 600), await store.download_urls([key], 600)
+    [[put]], [[get]] = upload_urls(store, [(key, 300 * MIB)], 600), await download_urls(store, [key], 600)
     with httpx.Client(trust_env=False, timeout=120) as http:
         http.put(put, content=[piece] * 300, headers={"Content-Length": str(300 * MIB)}).raise_for_status()
         with http.stream("GET", get) as answer:

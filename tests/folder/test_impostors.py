@@ -13,6 +13,7 @@ from kinmul.store import keys
 from kinmul.store.client import Store
 from tests.cluster import wait_until
 from tests.store.rig import Stores, chunk
+from tests.store.signed import download_urls, upload_urls
 
 NAME = "store-0"
 KEY, SECRET = chunk("private", 100)
@@ -48,7 +49,7 @@ def repeat(stores, request):
 async def test_no_request_that_was_heard_is_obeyed(tmp_path):
     with Stores.of(tmp_path, 1) as stores:
         await (store := Store(stores.config)).put(KEY, SECRET)
-        [[get]], [[put]] = await store.download_urls([KEY], 600), store.upload_urls([(STAGED, 4)], 600)
+        [[get]], [[put]] = await download_urls(store, [KEY], 600), upload_urls(store, [(STAGED, 4)], 600)
         stores.kill(NAME)
         bucket = stores.bucket(NAME)
         async with httpx.AsyncClient(trust_env=False) as http:
@@ -65,7 +66,7 @@ async def test_no_request_that_was_heard_is_obeyed(tmp_path):
         for request in heard:
             assert b"the store has restarted" in repeat(stores, request)
         assert await store.get(KEY) == SECRET and await store.keys(keys.STAGING) == []
-        [[get]] = await store.download_urls([KEY], 600)
+        [[get]] = await download_urls(store, [KEY], 600)
         assert httpx.get(get, trust_env=False).content == SECRET
 
 
@@ -80,7 +81,7 @@ async def test_nor_is_one_that_comes_later_over_a_connection_that_the_impostor_h
             wait_until(
                 lambda: "another program holds connections" in stores.output(NAME), "the node to say so"
             )
-            [[get]] = await store.download_urls([KEY], 600)
+            [[get]] = await download_urls(store, [KEY], 600)
         stores.await_serving(NAME)
         assert httpx.get(get, trust_env=False).status_code == 403
         assert await store.get(KEY) == SECRET
@@ -91,7 +92,7 @@ async def test_with_tls_a_url_outlasts_a_restart(tmp_path):
     stores.config = msgspec.structs.replace(stores.config, tls=tls)
     with stores:
         await (store := Store(stores.config)).put(KEY, SECRET)
-        [[get]] = await store.download_urls([KEY], 600)
+        [[get]] = await download_urls(store, [KEY], 600)
         stores.kill(NAME)
         stores.start(NAME)
         assert httpx.get(get, verify=ssl.create_default_context(cadata=tls.authority)).content == SECRET

@@ -12,6 +12,7 @@ import pytest
 from kinmul.store import keys
 from kinmul.store.client import Store
 from tests.store.rig import Stores, chunk, fill, unreadable, until
+from tests.store.signed import upload_urls
 
 NAME = "store-0"
 
@@ -66,7 +67,7 @@ async def test_what_a_kill_cut_off_is_erased_once_its_table_is_deleted(stores: S
 @pytest.mark.parametrize("dies", ["sender", "node"])
 async def test_half_an_upload_is_never_read_and_is_erased(stores: Stores, dies: str) -> None:
     store, key, data = Store(stores.config), keys.staged("half", 0), os.urandom(3_000_000)
-    url = httpx.URL(store.upload_urls([(key, 2 * len(data))], 600)[0][0])
+    url = httpx.URL(upload_urls(store, [(key, 2 * len(data))], 600)[0][0])
     with socket.create_connection((url.host, url.port), 60) as sender:
         head = b"PUT %b HTTP/1.1\r\nHost: %b\r\nContent-Length: 6000000\r\n\r\n" % (url.raw_path, url.netloc)
         sender.sendall(head + data)
@@ -80,7 +81,7 @@ async def test_half_an_upload_is_never_read_and_is_erased(stores: Stores, dies: 
 
 async def test_bytes_whose_name_is_on_its_way_are_kept(stores: Stores) -> None:
     store, key, data = Store(stores.config), keys.staged("slow", 0), os.urandom(20_000_000)
-    [[url]] = store.upload_urls([(key, len(data))], 600)
+    [[url]] = upload_urls(store, [(key, len(data))], 600)
 
     async def body() -> AsyncIterator[bytes]:
         yield data[:-1]

@@ -17,6 +17,7 @@ from kinmul.store.client import Store
 from tests.check.mutants import Mutant
 from tests.cluster import of_those_left, wait_until
 from tests.store.rig import Stores, chunk
+from tests.store.signed import download_urls, upload_urls
 
 NAME = "store-0"
 FILES = 400
@@ -44,7 +45,7 @@ def forged(framing: str) -> bytes:
 @pytest.mark.parametrize("framing", ["Content-Length: 99999999", "Transfer-Encoding: chunked"])
 @pytest.mark.parametrize("after_a_signed_one", [False, True])
 async def test_a_forged_request_is_refused_before_its_body(stores, framing, after_a_signed_one):
-    [[signed]] = await Store(stores.config).download_urls(["tables/none"], 600)
+    [[signed]] = await download_urls(Store(stores.config), ["tables/none"], 600)
     with connection(stores) as caller:
         if after_a_signed_one:
             url, heard = httpx.URL(signed), b""
@@ -81,7 +82,7 @@ def test_a_browsers_preflight_is_answered(stores):
 
 
 def test_an_upload_to_an_expired_url_is_told_so(stores):
-    [[url]] = Store(stores.config).upload_urls([(keys.staged("late", 0), 4)], -1)
+    [[url]] = upload_urls(Store(stores.config), [(keys.staged("late", 0), 4)], -1)
     answer = httpx.put(url, content=b"four", trust_env=False, timeout=60)
     assert answer.status_code == 403 and "expired" in answer.text
 
@@ -91,7 +92,7 @@ async def test_an_upload_that_falls_silent_is_ended_at_both_sides(tmp_path, monk
     for name, value in hasty.install(tmp_path).items():
         monkeypatch.setenv(name, value)
     with Stores.of(tmp_path, 1) as stores, connection(stores) as caller:
-        url = httpx.URL(Store(stores.config).upload_urls([(keys.staged("slow", 0), 4_000_000)], 600)[0][0])
+        url = httpx.URL(upload_urls(Store(stores.config), [(keys.staged("slow", 0), 4_000_000)], 600)[0][0])
         head = b"PUT %b HTTP/1.1\r\nHost: %b\r\nContent-Length: 4000000\r\n\r\n" % (url.raw_path, url.netloc)
         caller.sendall(head + bytes(2_000_000))
         assert caller.recv(100) == b""

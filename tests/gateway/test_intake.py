@@ -12,7 +12,8 @@ from kinmul.data import chunk_counts, chunks
 from kinmul.gateway import handing, receiving, uploading
 from kinmul.ledger.records.upload_chunks import CountedChunk, Upload
 from kinmul.net import http, tls
-from kinmul.protocol.tasks import PROTOCOL
+from kinmul.protocol.tasks import PROTOCOL, Address
+from kinmul.store.input_chunks import AT_ONCE
 from kinmul.worker.requests.confirming import Confirmations
 from tests.cluster import local_configuration
 
@@ -37,6 +38,7 @@ async def worker(stack, machine, routes=None, config=CONFIG, **fields):
     port = await server.start("127.0.0.1", 0)
     stack.push_async_callback(server.close)
     fields = {"protocol": PROTOCOL, "quarantined": None, "draining": False} | fields
+    fields["address"] = Address(f"w{port}", "127.0.0.1", port)
     return SimpleNamespace(
         name=f"w{port}", machine=machine, host="127.0.0.1", port=port, inputs=inputs, **fields
     )
@@ -58,6 +60,28 @@ async def recorded(stack, *pool):
 @pytest.fixture(autouse=True)
 def patient(monkeypatch):
     monkeypatch.setattr(handing, "GIVE_UP_S", 60)
+
+
+async def test_a_users_first_chunk_is_stored_before_those_that_another_has_queued(monkeypatch):
+    written, stored = asyncio.Queue(), asyncio.Event()
+
+    async def put(upload, *_):
+        written.put_nowait(upload)
+        await stored.wait()
+
+    for part in "UploadChunks", "Keepers":
+        monkeypatch.setattr(uploading, part, lambda *_: AsyncMock())
+    monkeypatch.setattr(uploading, "ChunkWriter", lambda _: SimpleNamespace(put=put))
+    intake = uploading.Intake(CONFIG, GATEWAY, None)
+    async with asyncio.TaskGroup() as tasks:
+        for _ in range(2 * AT_ONCE):
+            tasks.create_task(intake.take(UPLOAD, 0, PACKED, DIGEST))
+        while intake._keepers.hand_over.await_count < 2 * AT_ONCE:
+            await asyncio.sleep(0.01)
+        tasks.create_task(intake.take(UPLOAD._replace(user="bob", id="c-2"), 0, PACKED, DIGEST))
+        first = [await written.get() for _ in range(AT_ONCE + 1)]
+        stored.set()
+    assert first == ["c-1"] * AT_ONCE + ["c-2"]
 
 
 async def test_only_a_trusted_worker_on_another_machine_is_asked(stack):

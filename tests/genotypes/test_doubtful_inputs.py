@@ -179,7 +179,7 @@ def test_a_file_without_markers_is_refused_among_others_too():
 
 
 def test_an_unrelated_set_is_not_written_if_an_id_in_it_also_means_a_relative():
-    pairs = SimpleNamespace(shape=(3, 3), identities=lambda: [{"IID1": ["a", "b", "b"]}])
+    pairs = SimpleNamespace(shape=(3, 3), ids=[SourceLabels(["a", "b", "b"])])
     assert kin0.save_samples(pairs, [1, 2], Path("both")) == 2
     with pytest.raises(Refused, match="'b'"):
         kin0.save_samples(pairs, [0, 1], Path("one"))

@@ -13,6 +13,7 @@ import kinmul
 from kinmul.client.export.destinations import check_text
 from kinmul.client.results import grm
 from kinmul.client.verify import grm_verification
+from kinmul.client.verify.sampling import Sample
 from kinmul.data.cohorts.patterns import in_pattern_order
 from kinmul.data.cohorts.sources import open_source
 from kinmul.data.formats import frames
@@ -154,7 +155,9 @@ def test_an_object_that_has_a_shape_and_no_rows_is_refused():
 def test_a_matrix_with_its_notes_needs_its_numbers_of_markers():
     np.zeros(10, "<f4").tofile("a.grm.bin")
     with pytest.raises(Refused, match=r"a\.grm\.N\.bin"):
-        grm_verification.compare(Path("a.grm.bin"), {"method": "gcta"}, open_source(DATA.calls), None, None)
+        grm_verification.compare(
+            Path("a.grm.bin"), {"method": "gcta"}, open_source(DATA.calls), None, Sample(), None
+        )
 
 
 def test_a_dosage_that_is_declared_an_integer_may_be_missing():

@@ -13,6 +13,6 @@ def test_the_replicated_cluster_keeps_every_promise_while_every_role_is_half_ali
     hold_to_the_promises(
         pytestconfig,
         {"worker", "coordinator", "head", "ledger", "etcd", "store"},
-        "ledger/hang",
+        ["ledger/hang", "coordinator/cut:worker"],
         "--replicated",
     )

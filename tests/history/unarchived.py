@@ -62,7 +62,8 @@ class Hoarder:
         for job in jobs:
             report = self._finish(job)
             empty = self.user.client.job(job).result().manifest.empty_chunks  # these need no archiving
-            assert report["tiles"]["archived"] == empty < report["tiles"]["total"], report
+            # An empty tile that shares its segment with a full one waits with it.
+            assert report["tiles"]["archived"] <= empty < report["tiles"]["total"], report
             self.user.recorder.call(HELD, self.user.name, {"job": job}, lambda report=report: report["epoch"])
         reusing = self._submit(b, a, reuse=True)
         assert self._finish(reusing)["reused"]

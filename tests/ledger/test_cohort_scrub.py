@@ -16,7 +16,7 @@ async def test_a_cohort_that_is_out_of_reach_is_not_called_damaged_and_is_soon_r
     desk: Desk, ledger: Ledger, monkeypatch: pytest.MonkeyPatch
 ):
     monkeypatch.setattr(maintenance.bucket, "require_own", AsyncMock())
-    monkeypatch.setattr(maintenance, "read_index", lambda _: [])
+    monkeypatch.setattr(maintenance, "read_index", lambda *_: [])
     service = Mock(ledger=ledger, config=desk.server.config)
 
     async def scrub(hours_later: int, error: Exception | None) -> str:

@@ -143,6 +143,13 @@ async def browse(ledger: Ledger, user: str | None) -> None:
 async def work(desk: Desk, ledger: Ledger) -> None:
     cohort = await desk.cohort(BUSIEST, "cohort-0", shared=True)
     await ledger.cohorts.beginning_with(BUSIEST, "0" * 64)
+    base = (await ledger.cohorts.newest_version(BUSIEST, (await desk.cohort(BUSIEST)).id)).facts
+    batch = await ledger.cohorts.begin(BUSIEST, "batch", 1, 1, 1, base=base.id)
+    grown = msgspec.structs.replace(base, id=batch.id, samples=9, earlier=((base.id, base.samples),))
+    await ledger.cohorts.append(BUSIEST, base.id, grown, cohorts.PackedLabels({}, b"", b""), "")
+    await ledger.cohorts.filtered_earlier(BUSIEST, grown.id)
+    await ledger.jobs.first_stored(BUSIEST, ["c", *await ledger.cohorts.digests([base.id])])
+    await ledger.cohorts.delete(BUSIEST, grown.id, all_versions=True)
     upload = await ledger.cohorts.begin(BUSIEST, "key", 1, 1, 1)
     await ledger.cohorts.touch(BUSIEST, upload.id)
     await ledger.upload_chunks.reserve(sent := Upload(BUSIEST, upload.id, 1, 1), {0: "0" * 64}, anew=True)
@@ -157,10 +164,12 @@ async def work(desk: Desk, ledger: Ledger) -> None:
         msgspec.structs.replace(job_request(cohort, BUSIEST), key="k"), job_id(0)
     )
     done, failed, cancelled = [(await desk.job(cohort, user=BUSIEST, through=ledger)).id for _ in range(3)]
-    await desk.claim()
+    await ledger.ownership.with_segments((await desk.claim())[0])
     await ledger.ownership.renew("one", {done: 1, failed: 1}, 600)
     await ledger.ownership.commit(done, 1, TILES, JobProgress(), finished=True)
     await ledger.ownership.lapsed(lease_s=600, has_workers=True)
+    await ledger.pulses.beat("one")
+    await ledger.pulses.end_leases({"another": 1})
     await ledger.archive.digests_held(done, 1, ["maker"])
     await ledger.ownership.owner_failed(failed, 1, "a bug")
     await ledger.ownership.fail(failed, 1, "no room")

@@ -88,7 +88,7 @@ async def contents(desk: Desk) -> tuple[object, ...]:
 def test_the_scripts_name_every_table_after_those_that_it_refers_to(desk: Desk):
     names = schema.tables(schema.scripts())
     made = desk.server.sql("SELECT tablename FROM pg_tables WHERE schemaname = 'public'")
-    unlogged = "archive_leases", "gateways", "wanted_segments"
+    unlogged = "archive_leases", "gateways", "pulses", "wanted_segments"
     assert sorted([*names, "migrations", *unlogged]) == sorted(made)
     references = """SELECT ARRAY[conrelid, confrelid]::regclass[]::text[] FROM pg_constraint
         WHERE contype = 'f' AND connamespace = 'public'::regnamespace"""
@@ -109,6 +109,19 @@ async def test_a_database_that_was_moved_with_pg_dump_is_restored(
     dumped = dump.write(origin.server.config, tmp_path)
     restore(fresh, dumped, sorted(dumped.files))  # as an earlier version listed them
     assert await contents(fresh) == await contents(origin)
+
+
+async def test_blocks_of_sample_ids_are_restored_and_held_to_the_quota(migrated: Opener, tmp_path: Path):
+    origin, blocks = await fill(await migrated()), dict.fromkeys(range(300), bytes(range(256)))
+    upload = await origin.ledger.cohorts.begin("ann", "large", 70_000, 4, 70_000)
+    stored = "SELECT stored_bytes('ann')"
+    [before] = origin.server.sql(stored)
+    with pytest.raises(Refused, match="part of the cohort's sample IDs"):
+        await origin.open(quota_bytes=before + 299 * 256).id_blocks.add("ann", upload.id, "d", blocks)
+    await origin.ledger.id_blocks.add("ann", upload.id, "d", blocks)
+    restore(fresh := await migrated(), dump.write(origin.server.config, tmp_path))
+    assert await fresh.ledger.id_blocks.get(upload.id, "d", range(301)) == blocks
+    assert fresh.server.sql(stored) == origin.server.sql(stored) == [before + 300 * 256]
 
 
 async def test_a_schema_whose_name_needs_quotes_holds_a_ledger(server: Server, migrated: Opener):

@@ -29,6 +29,16 @@ async def commit(desk, *segments, finished=True):
     return claim
 
 
+async def test_a_table_of_over_a_million_tiles_is_done_only_with_every_one(desk, ledger):
+    job, tiles = await desk.job(minimum=7), 1025**2
+    desk.server.sql("UPDATE jobs SET grid_rows = 1025, grid_columns = 1025")
+    most, twice = replace(EMPTY, tile=0, following=tuple(range(1, tiles - 1))), replace(EMPTY, following=())
+    with pytest.raises(ValueError, match="never committed"):
+        await commit(desk, most, twice)
+    await ledger.ownership.commit(job.id, 1, [replace(twice, tile=tiles - 1)], JobProgress(), finished=True)
+    assert (await ledger.jobs.get(None, job.id)).state == "done"
+
+
 async def test_each_tile_is_found_in_its_segment(desk, ledger):
     job = await desk.job(minimum=7)
     await commit(desk, ONE, OTHER)

@@ -2,6 +2,7 @@
 
 import json
 import signal
+import socket
 
 import psutil
 import pytest
@@ -60,6 +61,20 @@ def test_a_worker_comes_back_after_each_of_many_quick_kills(cluster):
         wait_until(lambda old=old: actors(cluster)[worker.name] != old, "a new actor", timeout_s=45)
         cluster.wait_for_state("live", worker)
     assert multiplies(cluster, p=1, q=3, workers=3)
+
+
+def test_a_killed_workers_process_leaves_its_port_free_for_ray(cluster):
+    """Or a dozen kills in a minute would use up its node's ports, and it would stay away for another."""
+    worker = cluster.workers[0]
+    old, process = actors(cluster)[worker.name], worker.actor()
+    [port] = {each.laddr.port for each in process.net_connections() if each.status == "LISTEN"} - {
+        worker.ports[0]
+    }
+    process.kill()
+    wait_until(lambda: actors(cluster)[worker.name] != old, "a new actor", timeout_s=45)
+    with socket.socket() as as_ray_tries_it:
+        as_ray_tries_it.bind(("127.0.0.1", port))
+    cluster.wait_for_state("live", worker)
 
 
 def test_a_node_that_ray_has_dropped_rejoins_by_itself(cluster):

@@ -84,9 +84,16 @@ def test_many_cores_with_the_default_memory_do_not_shrink_the_tiles(samples, liv
 
 
 def test_a_worker_that_is_too_small_for_a_job_gets_no_place_in_it():
-    request, usual = Request(a=cohort(5000, 10**6), b=cohort(5000, 10**6)), pool(6, per_machine=3)
+    request, usual = Request(a=cohort(5000, 2**18), b=cohort(5000, 2**18)), pool(6, per_machine=3)
     tiny = replace(usual[0], name="tiny", machine="tiny", memory_bytes=128 << 20)
     plan = planner.plan(request, [*usual, tiny])
     assert plan == planner.plan(request, usual)
     job = JobScheduler("job", 1, plan, (), [tiny, *usual], 0.0)
     assert {slot.name for slot in job.state.slots} == {each.name for each in usual}
+
+
+def test_workers_that_would_force_tiny_tiles_are_left_out():
+    request = Request(a=cohort(20_000), b=cohort(20_000), reducer=BY_KIND["kinship"](0.0442, True))
+    usual = pool(4, per_machine=1)
+    cramped = [replace(usual[0], name=name, machine=name, memory_bytes=70 << 20) for name in "xy"]
+    assert planner.plan(request, usual + cramped) == planner.plan(request, usual)

@@ -103,7 +103,7 @@ def test_the_primes_outreach_the_bound_on_both_sides_of_each_limit(norm, bits):
         ({"p": 16, "q": 16, "workers": 300}, "too-few-workers", "the pool has 16"),
         ({"b": cohort(5, 59_998)}, "bad-input", "60,000 and 59,998"),
         ({"a": cohort(1, 2**29), "b": cohort(1, 2**29)}, "bad-input", "overflow"),
-        ({"a": cohort(1, 2**28), "b": cohort(1, 2**28)}, "no-room", "memory_bytes"),
+        ({"a": cohort(1, 2**29 - 1), "b": cohort(1, 2**29 - 1)}, "no-room", "memory_bytes"),
         ({"a": cohort(20_000_000, 4), "b": cohort(20_000_000, 4)}, "no-room", "tiles.* may have 8,388,608"),
         ({"a": cohort(2**30, 1), "b": cohort(2**30, 1, name="b"), "p": 2}, "no-room", "may have 8,388,608"),
         ({"p": 65_535, "q": 65_535}, "bad-input", "at most 4,096 workers"),

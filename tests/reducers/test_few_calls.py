@@ -69,12 +69,14 @@ def test_ids_that_no_text_file_could_hold_are_still_listed_as_json():
     ids, tile = ["a\tb", "c"], storage.lay_out(np.array([(0, 1, 9, 1, 1, 1, 1)], kinship.PAIR))
     manifest = models.Manifest.model_construct(
         **dict.fromkeys(["row_families", "column_families", "minimum"]),
+        reducer="kinship",
         shape=(2, 2),
         markers=9,
         within=True,
         transposed=False,
         row_samples=ids,
         column_samples=ids,
+        provenance={},
     )
     [pair] = listing.closest_pairs(Described(manifest), [storage.compress(tile)], 5, "c").pairs
     assert [pair.iid1, pair.iid2] == ids

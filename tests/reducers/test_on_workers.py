@@ -166,7 +166,13 @@ def test_a_machine_that_reduces_wrongly_spoils_no_answer_and_is_quarantined(
     for coordinator in range(len(cluster.role("coordinator"))):
         cluster.wait_for_state("live", coordinator=coordinator)
     expected = above(A, B)
-    wait_until(lambda: not searched_without_a_download(table, expected, fetched), "two machines to disagree")
+
+    def was_outvoted():
+        searched_without_a_download(table, expected, fetched)
+        logs = (node.dir / "logs" / "coordinator.jsonl" for node in cluster.role("coordinator"))
+        return any(f"{culprit.name} differs from two machines on table" in log.read_text() for log in logs)
+
+    wait_until(was_outvoted, "two machines to outvote it in a search")
 
     def job_named_somebody():
         job = client.kinship(a, b, min=0, reuse=False)

@@ -159,7 +159,7 @@ def any_plan(draw):
 
 class World:
     limit_s = LIMIT_S
-    misheard = None  # what an owner remembers from earlier jobs
+    health = None  # what an owner remembers from earlier jobs
 
     def __init__(self, seed, verbose=False, choose_plan=any_plan):
         self.draw = draw = random.Random(seed)
@@ -305,7 +305,7 @@ class World:
             set(self.committed),
             views,
             self.now,
-            misheard=self.misheard,
+            health=self.health,
             lost=sorted({each for tile, each in self.segments.items() if tile not in self.committed}),
         )
         self.owners.append(Owner(job, {name: worker.life for name, worker in self.workers.items()}))

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from kinmul.planning import planner
 from kinmul.planning.plan import Request
 from kinmul.protocol.tasks import Fault, Multiply, Outcome
+from kinmul.scheduling.health import Health
 from kinmul.scheduling.job import JobScheduler
 from kinmul.scheduling.policies.lateness import HUNG_S
 from kinmul.worker.peers import TRICKLE_TIMEOUTS
@@ -145,7 +146,8 @@ def test_a_single_tile_does_not_wait_for_hung_disks_four_by_four():
 
 
 def test_workers_whose_tasks_raise_are_passed_over_in_every_stripe():
-    assert all(ends(nearly_all(seed, RAISES)) for seed in range(6))
+    worlds = [nearly_all(seed, RAISES) for seed in range(8)]
+    assert all(map(ends, worlds)) and max(world.now for world in worlds) < 4.5
 
 
 @BASES
@@ -221,10 +223,10 @@ def test_a_job_ends_without_a_source_whose_pieces_are_always_gone(basis):
 
 
 def test_small_jobs_together_catch_a_worker_that_damages_all_that_it_receives():
-    misheard, caught = {}, set()
+    health, caught = Health(), set()
     for seed in range(12):
         world = Calm(seed, None, machines=3, each=1, sick=0, p=1, q=2, basis="lagrange", stripes=1)
-        world.misheard, world.workers["w0"].vice = misheard, "mishear"
+        world.health, world.workers["w0"].vice = health, "mishear"
         assert ends(world)
         caught |= world.quarantined
     assert caught == {"w0"}
@@ -242,7 +244,7 @@ def test_errors_of_recruits_from_two_sick_machines_do_not_fail_a_job_that_two_ot
             slot.tile_tasks.clear()
         job.state.now = now
         for name in "w0", "w1", "w2", "w3":
-            job._note_trouble(job.state.by_name[name], Outcome("job", 1, 0, "error", detail="no thread"))
+            job._troubles.note(job.state.by_name[name], Outcome("job", 1, 0, "error", detail="no thread"))
     assert job.failure is None
 
 
@@ -256,6 +258,16 @@ def test_a_worker_with_a_full_disk_gets_few_tasks():
     world = Calm(0, "disk full", machines=3, each=1, sick=1, p=1, q=2, basis="grid", stripes=300)
     assert ends(world)
     assert world.given[next(iter(world.sick))] < len(world.plan.tiles) / 6
+
+
+def test_a_long_job_does_without_a_worker_that_is_cut_off():
+    world = Calm(0, "cut off", machines=3, each=1, sick=1, p=1, q=2, basis="grid", stripes=24)
+    for each in world.workers.values():
+        each.slowness = 8
+    world.health, [worker] = Health(), world.sick
+    assert ends(world)
+    assert [slot.name for slot in world.owners[-1].job.state.slots if slot.cut_off] == [worker.view.name]
+    assert world.health.unwell(world.now) == [worker.view.name]
 
 
 def test_a_worker_is_used_again_when_its_link_is_mended():

@@ -20,7 +20,7 @@ def test_a_tile_is_checked_though_all_who_were_first_asked_hang(code):
     job, hung = JobScheduler("job", 1, plan, (), workers, 0), set()
     for now in range(900):
         job.handle([TimePassed()], now)
-        for name in job.state.by_name:
+        for name in list(job.state.by_name):
             for task in job.tasks_of(name):
                 if isinstance(task, Check) and len(hung) < MOST_AT_ONCE:
                     hung.add(name)

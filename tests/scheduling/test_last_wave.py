@@ -2,6 +2,7 @@
 
 import itertools
 import math
+import random
 
 import pytest
 from msgspec.structs import replace
@@ -10,7 +11,7 @@ from kinmul.analyses.kinship import KinshipReducer
 from kinmul.planning import planner
 from kinmul.planning.plan import Request
 from tests.scheduling.examples import cohort, pool
-from tests.scheduling.timed import Timed
+from tests.scheduling.timed import LATENCY_S, Timed
 
 A, B = cohort(3000), cohort(3000, name="b")
 JOBS = {
@@ -24,17 +25,18 @@ JOBS = {
     "textbook 2 x 2 of 6": (Request(a=A, b=B, p=2, q=2, workers=6, basis="lagrange"), pool(6)),
     "textbook 3 x 3 of 12": (Request(a=A, b=B, p=3, q=3, workers=12, basis="monomial"), pool(12)),
 }
+WIDE = {"wide": (Request(a=A, b=B, p=5, q=5, workers=29, basis="lagrange"), pool(29))}
 
 
 def last_wave_of(job):
     """Its plan, and the tiles that are done when one stripe or two are left for each group."""
-    request, workers = JOBS[job]
+    request, workers = (JOBS | WIDE)[job]
     plan = planner.plan(request, workers)
     plan = replace(plan, groups=min(2, plan.groups))
     return plan, workers, {tile for stripe in plan.stripes[: -2 * plan.groups] for tile in stripe.tiles}
 
 
-@pytest.mark.parametrize("job", JOBS)
+@pytest.mark.parametrize("job", JOBS | WIDE)
 def test_the_last_wave_needs_no_timeout_whoever_stalls_and_whenever(job):
     plan, workers, done = last_wave_of(job)
     healthy_s = Timed(plan, workers, timeouts=False, done=done).run()
@@ -42,6 +44,31 @@ def test_the_last_wave_needs_no_timeout_whoever_stalls_and_whenever(job):
         world = Timed(plan, workers, timeouts=False, done=done)
         world.groups[-1][point].stalled_at = healthy_s * moment / 16
         assert world.run() < math.inf, f"point {point} stalled at {moment}/16"
+
+
+@pytest.mark.parametrize("job", JOBS)
+@pytest.mark.parametrize("whole", [False, True], ids=["last wave", "whole job"])
+def test_no_timeout_has_to_run_out_for_as_many_stalls_as_the_code_has_spares(job, whole):
+    """Each stalls at a moment of its own: as a maker, as a checker, or as the holder of a reply."""
+    plan, workers, done = last_wave_of(job)
+    done, draw = () if whole else done, random.Random(job)
+    healthy_s = Timed(plan, workers, timeouts=False, done=done).run()
+    for _ in range(60):
+        world = Timed(plan, workers, timeouts=False, done=done)
+        for worker in draw.sample(world.groups[-1], plan.workers - plan.needed):
+            worker.stalled_at = healthy_s * draw.choice([0, draw.random(), draw.uniform(0.7, 2)])
+        assert world.run() < math.inf, [each.stalled_at for each in world.groups[-1]]
+
+
+@pytest.mark.parametrize(
+    ("workers", "cores", "samples", "most"), [(24, 1, 8000, 1.1), (6, 5, 15_000, 1.1), (24, 1, 45_000, 1.05)]
+)
+def test_the_code_costs_next_to_nothing_when_nobody_is_late(workers, cores, samples, most):
+    def seconds(scheme):
+        request = Request(a=cohort(samples), b=cohort(samples, name="b"), scheme=scheme)
+        return Timed(planner.plan(request, pool(workers, cores)), pool(workers, cores)).run()
+
+    assert seconds("polynomial") < most * seconds("uncoded")
 
 
 def test_without_the_code_the_last_wave_does_need_a_timeout():
@@ -94,4 +121,5 @@ def test_on_workers_with_many_cores_parity_is_ready_when_the_grid_is(samples):
     plan = planner.plan(Request(a=cohort(samples[0]), b=cohort(samples[1], name="b")), workers)
     struck = Timed(plan, workers)
     struck.groups[0][0].stalled_at = 0
-    assert struck.run() < 1.25 * Timed(plan, workers).run()
+    decoding_s = struck.timing.check_s + 8 * LATENCY_S  # the owner orders the decode, and then its check
+    assert struck.run() < 1.25 * Timed(plan, workers).run() + decoding_s

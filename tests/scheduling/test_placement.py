@@ -108,3 +108,41 @@ def test_no_machine_has_more_than_its_share_of_the_spares():
     plan = replace(planner.plan(Request(a=PANEL, b=OTHER), workers := pool(152, per_machine=8)), groups=24)
     spares = Counter(each.machine for group in placement.choose(plan, workers, 24) for each in group[4:])
     assert max(spares.values()) == 3
+
+
+def test_on_a_busy_pool_a_large_job_moves_only_as_many_workers_as_are_left_over():
+    plan, draw = planned(96, p=2, q=2, workers=6), random.Random(1)
+    busy = [replace(each, backlog_s=5 * draw.random()) for each in POOL]
+    moved = sum(one != other for one, other in zip(names(plan, POOL), names(plan, busy), strict=True))
+    assert 0 < moved <= len(POOL) - plan.slots
+
+
+def test_a_job_uses_as_many_machines_links_as_it_can():
+    workers = pool(600, per_machine=8)
+    for groups, most in (8, 1), (24, 2):
+        chosen = placement.choose(planned(groups, p=2, q=2, workers=6), workers, groups)
+        assert max(Counter(each.machine for group in chosen for each in group).values()) == most
+
+
+def faster(workers, factor):
+    return [replace(each, rate=each.rate * factor(n)) for n, each in enumerate(workers)]
+
+
+def test_rates_that_differ_by_the_noise_of_measuring_move_nobody():
+    plan, draw = planned(8), random.Random(1)
+    assert names(plan, faster(POOL, lambda _: draw.uniform(0.7, 1.3))) == names(plan, POOL)
+
+
+@pytest.mark.parametrize("fast", [1, 2, 6, 14, 60, 100])
+def test_much_faster_workers_come_first_in_groups_of_their_own_and_else_as_spares(fast):
+    workers = faster(pool(120), lambda n: 10 if n < fast else 1)
+    chosen = placement.choose(planned(4, p=2, q=2, workers=6), workers, 4)
+    is_fast = [[each.rate > 1e12 for each in group] for group in chosen]
+    assert list(map(sum, is_fast)) == [min(6, max(0, fast - 6 * group)) for group in range(4)]
+    assert all(sum(group[4:]) == min(2, sum(group)) for group in is_fast)
+
+
+@pytest.mark.parametrize("trouble", [{"slow": True}, {"backlog_s": 60}], ids=str)
+def test_speed_does_not_make_up_for_being_unwell_or_busy(trouble):
+    workers = [replace(POOL[0], rate=1000 * POOL[0].rate, **trouble), *POOL[1:]]
+    assert POOL[0].name not in names(planned(8), workers)

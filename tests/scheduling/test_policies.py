@@ -63,24 +63,35 @@ def slow_down(workers, times, between=(0, math.inf)):
         worker.slowness, worker.slow_between = times, between
 
 
-def test_spares_begin_with_the_parity_of_the_last_wave_and_divide_it():
+def test_a_spare_begins_its_parity_only_when_no_ordinary_work_is_left_for_it():
     world = job(30)
     world.run()
-    first = [world.begun(Multiply, [spare])[0] for spare in world.groups[0][4:]]
-    assert set(first) == {task for task in world.begun(Multiply) if task.point >= 4}
-    assert sorted(task.stripe for task in first) == [28, 29]
-
-
-def test_spares_take_ordinary_work_and_nobody_idles_between_products():
-    assert rounds(job(60)) < 1.12 * 60 * 4 / 6
-
-
-def test_a_spare_that_is_slow_to_make_its_parity_is_given_no_other_work_meanwhile():
-    world = job(8, timeouts=False)
     for spare in world.groups[0][4:]:
-        spare.inputs_at = 20 * world.timing.product_s
+        points = [task.point >= 4 for task in world.begun(Multiply, [spare])]
+        assert points == sorted(points) and set(points) == {False, True}
+
+
+def test_the_last_wave_gets_every_parity_and_the_spares_begin_apart():
+    world = job(2, timeouts=False)
+    for worker in world.groups[0][:2]:
+        worker.stalled_at = 0
     world.run()
-    assert {task.point for task in world.begun(Multiply, world.groups[0][4:])} == {4, 5}
+    made = [[(task.stripe, task.point) for task in world.begun(Multiply, [w])] for w in world.groups[0][4:]]
+    assert made == [[(1, 4), (0, 4)], [(0, 5), (1, 5)]]
+    assert sum(each.decoded for each in world.committed) == 4
+
+
+@pytest.mark.parametrize("stripes", [1, 2, 5, 30])
+def test_precautions_take_few_tasks_when_nobody_is_late(stripes):
+    world = job(stripes, groups=8)
+    world.run()
+    needless = world.job.state.issued - 2 * world.segments - 8 * 2 * min(2, stripes)
+    assert needless <= 8 * 6
+
+
+@BOTH_WAYS
+def test_spares_take_ordinary_work_and_nobody_idles_between_products(batched):
+    assert rounds(job(60, batched=batched)) < 1.12 * 60 * 4 / 6
 
 
 @BOTH_WAYS
@@ -111,6 +122,17 @@ def test_a_slow_worker_costs_little_more_than_its_share(point):
     world = job(40)
     slow_down([world.groups[0][point]], 100)
     assert rounds(world) < 1.2 * 40 * 4 / 5
+
+
+def test_a_laggard_keeps_only_the_product_that_it_has_begun():
+    world = job(40, batched=False)
+    slow_down(world.groups[0][:1], 100)
+    slot = world.job.state.groups[0].members[0]
+    world.decide()
+    assert slot.queued > 1
+    world.job._lateness._give_up_on(next(iter(slot.products.values())))
+    left = list(slot.products)
+    assert len(left) == 1
 
 
 def test_a_repeated_product_passes_those_that_wait():
@@ -188,6 +210,15 @@ def test_a_group_that_is_through_takes_work_from_one_that_is_behind(spare_lost):
     assert rounds(world) < 0.8 * 2.5 * 100 * 4 / 6
 
 
+def test_parity_that_is_never_dealt_does_not_keep_a_textbook_group_from_helping():
+    world = job(100, groups=2, basis="lagrange")
+    slow_down(world.groups[1], 2.5)
+    world.groups[0][5].stalled_at = 0
+    world.inbox.append(WorkerDown(world.groups[0][5].view.name))
+    world.run()
+    assert len({task.stripe for task in world.begun(Multiply, world.groups[0])}) > 110
+
+
 def test_the_stripes_of_groups_that_are_lost_whole_go_to_the_others():
     world = job(30, groups=3)
     for worker in world.groups[0] + world.groups[1]:
@@ -200,6 +231,14 @@ def test_a_point_moves_from_a_worker_that_is_down_to_one_that_the_job_did_not_ha
     for worker in world.groups[0][:2]:
         worker.stalled_at = 0
     assert rounds(world) < 1.25 * 200 * 4 / 6
+
+
+def test_two_of_every_group_that_fall_silent_cost_a_tenth_if_others_are_idle():
+    healthy_s, world = job(30, groups=4, reserve=8).run(), job(30, groups=4, reserve=8)
+    for number, group in enumerate(world.groups):
+        for worker in group[number : number + 2]:
+            worker.stalled_at = healthy_s / 3
+    assert world.run() < 1.1 * healthy_s
 
 
 def lend(workers, between):
@@ -236,10 +275,11 @@ def test_a_job_whose_workers_are_lent_to_a_more_urgent_one_repeats_nothing_and_c
     assert not repeats(world)
 
 
-def test_a_group_that_is_lent_for_long_leaves_all_its_stripes_to_the_others():
-    world = job(100, groups=2)
+@pytest.mark.parametrize("stripes", [30, 100])
+def test_a_group_that_is_lent_for_long_leaves_all_its_stripes_to_the_others(stripes):
+    world = job(stripes, groups=2)
     lend(world.groups[1], (1, 500))
-    assert rounds(world) < 1.05 * 200 * 4 / 6
+    assert rounds(world) < 1.05 * 2 * stripes * 4 / 6
 
 
 def test_a_group_that_is_lent_takes_no_stripes_from_the_others():
@@ -265,7 +305,7 @@ def test_a_group_that_was_lent_joins_again():
 def test_one_member_that_is_lent_costs_little_more_than_its_share():
     world = job(40)
     lend(world.groups[0][:1], (0, 500))
-    assert rounds(world) < 1.25 * 40 * 4 / 5
+    assert rounds(world) < 1.1 * 40 * 4 / 5 and repeats(world)
 
 
 @pytest.mark.parametrize("basis", ["grid", "lagrange"])
@@ -279,6 +319,7 @@ def test_products_do_not_run_far_ahead_of_their_checks(basis):
 
 def test_parity_that_waits_for_the_end_does_not_fill_a_small_window():
     world = job(10, basis="lagrange", memory_bytes=1 << 20)
+    world.job._covering.cover = lambda _: None  # which would start it again each time that it stood still
     for worker in world.groups[0][:4]:
         worker.stalled_at = 0
     assert world.run() < math.inf
@@ -290,12 +331,12 @@ def test_tasks_that_can_wait_go_with_the_answer_to_a_report():
     assert world.calls.total() < 6 * 42
 
 
-def test_a_missing_tile_is_decoded_and_checked_without_the_coordinator():
+def test_a_tile_counts_without_a_report_from_its_maker():
     world = job(2, timeouts=False)
-    world.groups[0][0].stalled_at = 0
     for worker in world.workers.values():
         worker.mute = True
     assert world.run() < math.inf
+    assert world.job.cpu_s.get("multiply") == pytest.approx(8 * world.timing.product_s, rel=0.1)
 
 
 def test_the_spares_divide_the_larger_cohorts_blocks_between_them():
@@ -306,17 +347,47 @@ def test_the_spares_divide_the_larger_cohorts_blocks_between_them():
         assert len({task.source.point % 2 for task in checks}) == 1
 
 
-@pytest.mark.parametrize("spares_slowness", [1, 12])
-def test_idle_members_relieve_the_spares_only_if_their_checks_pile_up(spares_slowness):
-    world = job(6)
-    world.job._lateness.mark_late_runs = lambda _: None  # as when every group's spares are behind
-    grid, spares = world.groups[0][:4], world.groups[0][4:]
-    for spare in spares:
-        spare.slowness = spares_slowness
+def test_idle_members_take_over_the_checks_that_pile_up_on_the_spares():
+    world = job(6, timeouts=False)
+    slow_down(world.groups[0][4:], 12)
+    assert rounds(world) < 9 and world.begun(Check, world.groups[0][:4])
+
+
+def test_a_last_decoder_can_do_with_replies_that_were_still_being_made():
+    world = job(1, basis="lagrange", timeouts=False)
     world.run()
-    makers = [{task.source.slot for task in world.begun(Check, [worker])} - {4, 5} for worker in grid]
-    # Each helps the member with which it shares a block of B, the larger cohort.
-    assert makers == ([{2}, {3}, {0}, {1}] if spares_slowness > 1 else [set()] * 4)
+    assert len(min(world.begun(Decode), key=lambda task: task.id).replies) == 6
+
+
+def test_a_wide_code_passes_a_stalled_checker_without_a_timeout():
+    request = Request(a=cohort(900), b=cohort(900, name="b"), p=5, q=5, workers=29, basis="lagrange")
+    plan = replace(planner.plan(request, pool(29)), block_shape=(60, 60), stripe_bands=(3, 3))
+    world = Timed(plan, pool(29), timeouts=False)
+    fetch, struck = world.fetch, []
+
+    def stall_the_first_checker(worker, task):
+        if isinstance(task, Check) and not struck:
+            struck.append(worker)
+            worker.stalled_at = world.now
+        fetch(worker, task)
+
+    world.fetch = stall_the_first_checker
+    assert world.run() < math.inf and struck
+
+
+def test_the_replicated_baseline_passes_a_stalled_maker_at_once():
+    world = job(1, size=3, scheme="replicated", timeouts=False)
+    world.job._covering.cover = lambda _: None
+    world.groups[0][0].stalled_at = 0
+    world.run(limit_s=1.5 * world.timing.product_s)
+    assert any(len(each) == 2 for each in world.made)
+
+
+def test_silent_workers_are_passed_at_once_however_many_they_are():
+    world = job(3, groups=8)
+    for group in world.groups:
+        group[0].stalled_at = group[4].stalled_at = 0.05
+    assert rounds(world) < 5
 
 
 def test_a_wide_codes_decoders_are_given_time_to_connect():
@@ -324,7 +395,7 @@ def test_a_wide_codes_decoders_are_given_time_to_connect():
     world = Timed(planner.plan(request, pool(300)), pool(300))
     world.timing = dataclasses.replace(world.timing, check_s=4.0)  # half of that is for decoding
     world.run()
-    assert len(world.begun(Decode)) == 2 * len(world.plan.tiles)
+    assert len(world.begun(Decode)) <= len(world.plan.tiles) + 4  # with the precautions at the end
 
 
 def narrow_job(check_share):
@@ -339,7 +410,7 @@ def narrow_job(check_share):
 
 def test_workers_with_quick_products_report_before_they_run_out():
     world, ideal = narrow_job(0.01)
-    assert rounds(world) < 1.15 * ideal
+    assert rounds(world) < 1.04 * ideal
 
 
 def test_all_members_check_if_the_spares_could_not_keep_up():

@@ -45,3 +45,24 @@ def test_no_link_serves_much_more_of_a_small_cohort_than_each_reader_takes():
         return max(served.values())
 
     assert sum(map(busiest, range(10))) / 10 < 3 * 16
+
+
+def in_racks(pool, racks):
+    return [Address(each.name, "", each.port, f"r{each.port % racks}") for each in pool]
+
+
+def test_a_chunks_homes_are_in_as_many_racks_as_there_are():
+    for racks in 1, 2, 3, 14:
+        homes = Homes(in_racks(POOL, racks))
+        for chunk in digests(300):
+            assert len({each.rack for each in homes.of(chunk, 3)}) == min(3, racks)
+
+
+def test_racks_let_nobody_wait_for_a_lower_rank_whatever_it_knows_of_the_pool():
+    pool = in_racks(POOL[:12], 3)
+    for chunk in digests(50):
+        rank = [each.name for each in Homes(POOL[:12]).of(chunk, 12)].index
+        for each in pool:
+            homes = Homes([other for other in pool if other.port != (each.port + 1) % 12])
+            asked = *homes.above(each.name, chunk), *Routes(homes, each.name, 6).to(chunk)
+            assert all(rank(peer.name) < rank(each.name) for peer in asked)

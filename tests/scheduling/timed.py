@@ -8,20 +8,21 @@ import heapq
 import itertools
 import math
 import random
+import statistics
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
 from kinmul.planning import costs
-from kinmul.protocol.tasks import Check, Decode, Fault, Multiply, Outcome
-from kinmul.scheduling.events import Outranked, PoolSeen, TaskEnded, TimePassed, WorkerDown
+from kinmul.protocol.tasks import IDLE_TIME, Check, Decode, Fault, Multiply, Outcome, passes_a_straggler
+from kinmul.scheduling.events import Outranked, PoolSeen, TaskEnded, TimePassed, WorkerDown, WorkerSilent
 from kinmul.scheduling.job import JobScheduler
 from tests.scheduling.simulator import promise_bounded
 
 LATENCY_S = 0.002
 TICK_S, SURVEY_S = 0.05, 0.5
-NOTICED_S = 1.0  # until the coordinator takes a stalled worker for down
+SILENT_S, NOTICED_S = 0.15, 1.0  # until the coordinator hears of a stalled worker, and takes it for down
 
 
 @dataclass(eq=False)
@@ -44,6 +45,7 @@ class Worker:
     call: int = 0  # the number of the assignment that it has yet to answer
     begun: list = field(default_factory=list)  # every task, stripe by stripe
     most_held: int = 0
+    paused_s: Counter = field(default_factory=Counter)  # that each parity under way has yet to make up for
 
 
 class Timed:
@@ -52,6 +54,7 @@ class Timed:
     def __init__(self, plan, pool, *, timeouts=True, done=(), **options):
         self.plan, self.timeouts = plan, timeouts
         self.timing = costs.timing(plan, pool)
+        self.core_rate = statistics.median(view.rate / view.cores for view in pool)
         self.workers = {view.name: Worker(view) for view in pool}
         self.job = JobScheduler("job", 1, plan, done, pool, 0, **options)
         self.groups = [
@@ -86,6 +89,11 @@ class Timed:
         down = {name for name, each in self.workers.items() if each.stalled_at + NOTICED_S <= self.now}
         self.inbox += [
             WorkerDown(slot.name) for slot in self.job.state.slots if slot.up and slot.name in down
+        ]
+        self.inbox += [
+            WorkerSilent(name)
+            for name in self.job.state.by_name
+            if 0 <= self.now - self.workers[name].stalled_at - SILENT_S < TICK_S
         ]
         if number % round(SURVEY_S / TICK_S) == 0:
             self.inbox.append(Outranked({name: self.lent_s(each) for name, each in self.workers.items()}))
@@ -147,19 +155,29 @@ class Timed:
             for part in worker.parts[number]
             if (number, part.stripe) not in worker.running
         ]
-        for task in sorted(queue, key=lambda each: each.priority)[
-            : worker.view.threads - len(worker.running)
-        ]:
+        for task in sorted(queue, key=lambda each: each.priority):
+            parity = self.parity_under_way(worker) if task.priority < IDLE_TIME else []
+            if len(worker.running) - len(parity) >= worker.view.threads:
+                break
             worker.running.add((task.id, task.stripe))
             worker.begun.append(task)
-            seconds = self.timing.product_s * self.plan.relative_price(task.point) * self.slowness(worker)
+            seconds = self.timing.product_s * self.price(task) * self.slowness(worker)
             seconds *= random.Random(task.stripe * 4096 + task.point).uniform(0.9, 1.1)
+            if parity and len(worker.running) > worker.view.threads:
+                worker.paused_s[parity[0]] += seconds
             if worker.failing:
                 self.at(0, self.end, worker, task, {}, "unavailable")
             else:
                 self.at(
                     max(0, worker.inputs_at - self.now) + seconds, self.end, worker, task, {"wall_s": seconds}
                 )
+
+    def price(self, task):
+        return self.plan.relative_price(task.point)
+
+    def parity_under_way(self, worker):
+        """It gives way to every other task."""
+        return sorted(each for each in worker.running if worker.tasks[each[0]].priority >= IDLE_TIME)
 
     def fetch(self, worker, task):
         """A tile task begins once enough of its sources exist on workers that answer."""
@@ -185,8 +203,12 @@ class Timed:
         worker.begun.append(task)
         seconds = self.timing.check_s / (1 if self.plan.systematic else 2) * self.slowness(worker)
         worker.checking_until = max(self.now, worker.checking_until) + seconds / worker.view.threads
+        for each in self.parity_under_way(worker):
+            worker.paused_s[each] += seconds / worker.view.threads
         used = () if isinstance(task, Check) else tuple(there[:needed])
-        self.at(max(seconds, worker.checking_until - self.now), self.end, worker, task, {"used": used})
+        maker = self.workers[self.job.state.slots[sources[0].slot].name]
+        fields = {"used": used, "source_cpu_s": maker.walls_s[sources[0].task]}
+        self.at(max(seconds, worker.checking_until - self.now), self.end, worker, task, fields)
 
     def give_up(self, worker, task):
         if task.id in worker.tasks and (task.id, task.stripe, "begun") not in self.made:
@@ -198,6 +220,9 @@ class Timed:
 
     def end(self, worker, task, fields, status="done"):
         if task.id not in worker.tasks or self.now >= worker.stalled_at:
+            return
+        if paused_s := worker.paused_s.pop((task.id, task.stripe), 0):
+            self.at(paused_s, self.end, worker, task, fields, status)
             return
         if lent_s := self.lent_s(worker):
             self.at(
@@ -228,7 +253,10 @@ class Timed:
 
     def plan_report(self, worker, outcome, ended_at):
         if self.is_told(worker, outcome):
-            due = ended_at + worker.report_delay_s * (outcome.status == "done")
+            on_tiles = {number for number, task in worker.tasks.items() if not isinstance(task, Multiply)}
+            at_once = outcome.status != "done" or (on_tiles and on_tiles <= worker.ended.keys())
+            at_once = at_once or passes_a_straggler(self.plan, worker.tasks[outcome.task])
+            due = ended_at + (0 if at_once else worker.report_delay_s)
             self.at(max(0, due - self.now), self.report, worker, worker.call)
 
     def is_told(self, worker, outcome):
@@ -251,4 +279,5 @@ class Timed:
         return max(0, worker.lent_between[1] - self.now) * (self.now >= worker.lent_between[0])
 
     def slowness(self, worker):
-        return worker.slowness if worker.slow_between[0] <= self.now < worker.slow_between[1] else 1
+        slowed = worker.slow_between[0] <= self.now < worker.slow_between[1]
+        return (worker.slowness if slowed else 1) * self.core_rate * worker.view.cores / worker.view.rate

@@ -1,13 +1,18 @@
 """Runs an analysis in one process on the real kernel, and makes cohorts and references for it."""
 
+from collections import deque
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import numpy as np
 
-from kinmul.analyses.steps.interface import Genotypes
+from kinmul.analyses.steps import pca
+from kinmul.analyses.steps.interface import NOTHING, Begin, Collect, Genotypes, Read
 from kinmul.arithmetic.thin.share import Shape, Share
 from kinmul.arithmetic.thin.step import CODINGS
 from kinmul.data.packing import count_missing, pack
+
+Pca = partial(pca.Pca, version=pca.VERSION)
 
 
 class Product:
@@ -42,10 +47,25 @@ def run_packed(analysis, packed, markers, numbers=None, threads=1):
         over: Product(packed, shape, {0: 1}, missing_share=missing, threads=threads)
         for over, shape in shapes.items()
     }
+    begun = deque()
+
+    def obey(order):
+        match order:
+            case Begin(step):
+                begun.append(obey(step))
+            case Collect():
+                return begun.popleft()
+            case Read(samples, some, works):
+                rows = packed[samples, some.start // 4 : -(-some.stop // 4)]
+                list(products["markers"].pool.map(lambda work: work(rows), works))
+            case step:
+                return products[step.over](step.planes, step.thin)[:, :, : shapes[step.over].outputs]
+        return NOTHING
+
     steps, sums = analysis.steps(Genotypes(len(packed), markers, missing > 0), numbers), None
     try:
-        while step := steps.send(sums):
-            sums = products[step.over](step.planes, step.thin)[:, :, : shapes[step.over].outputs]
+        while True:
+            sums = obey(steps.send(sums))
     except StopIteration as end:
         return end.value
 

@@ -3,19 +3,21 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
-from kinmul.analyses.steps.pca import Pca
 from kinmul.errors import Refused, Unavailable
 from kinmul.planning.census import Census
 from kinmul.planning.plan import CohortFacts, Request
 from kinmul.planning.pool import WorkerView
 from kinmul.planning.steps import bands, plan_steps
-from kinmul.protocol.steps import Ask, Crew, Led, ShareName
+from kinmul.planning.topology import Topology
+from kinmul.protocol.steps import Ask, Crew, Led, Prepare, ShareName
 from kinmul.protocol.tasks import Address
 from kinmul.protocol.tiles import VerifiedTile
-from kinmul.scheduling.steps import FATAL_ERRORS, Leaders, crew_order
-from kinmul.worker.steps import asking
+from kinmul.scheduling.steps import FATAL_ERRORS, Leaders, choose_roles, crew_order
+from kinmul.worker.steps import asking, spreading
 from kinmul.worker.steps.links import Reply
+from tests.steps.local import Pca
 
 
 def facts(samples=1000, markers=1000):
@@ -34,34 +36,57 @@ def plan(cohort, workers):
 
 
 class Rig:
-    """A group of four blocks and two spares."""
+    """A group of four blocks and two spares, each of which has so many parts."""
 
-    def __init__(self, reserve=0):
-        crew = [Address(f"w{n}", "", 0) for n in range(6 + reserve)]
-        self.workers = asking.Workers(Address("leader", "", 0), Crew(tuple(crew[:6]), tuple(crew[6:])))
-        self.group = asking.Group(self.workers, range(6), 4, self.send)
-        self.frozen, self.dead, self.asked = set(), set(), []
+    def __init__(self, reserve=0, parts=1):
+        slots = [(point, (0, 1)) for point in range(4)] + [
+            (4 + n // parts, (n % parts, parts)) for n in range(2 * parts)
+        ]
+        self.shares = [
+            ShareName(facts(), (0, 1000), 4, point, "markers", ("dosage",), part) for point, part in slots
+        ]
+        crew = tuple(Address(f"w{n}", "", 0) for n in range(len(slots) + reserve))
+        self.workers = asking.Workers(Address("leader", "", 0), Crew(crew[: len(slots)], crew[len(slots) :]))
+        self.group = asking.Group(
+            self.workers, 0, [Prepare("j", 0, (each,)) for each in self.shares], self.send
+        )
+        self.frozen, self.dead, self.asked, self.prepared = set(), set(), [], []
+        self.thawed = asyncio.Event()
 
-    async def send(self, holder, ask):
-        self.asked.append(holder.name)
+    async def send(self, holder, wish):
+        (self.asked if isinstance(wish, Ask) else self.prepared).append(holder.name)
         if holder.name in self.dead:
             raise Unavailable("it is dead")
         if holder.name in self.frozen:
-            await asyncio.Event().wait()
-        return Reply(f"{ask.step} {ask.share.point}".encode(), "", 0)
+            await self.thawed.wait()
+        return Reply.of(f"{wish.step} {wish.share}".encode() if isinstance(wish, Ask) else b"")
 
     async def step(self, number):
-        """Who sent each point's reply."""
-        share = ShareName(facts(), (0, 1000), 4, 0, "markers", ("dosage",))
-        found = await self.group.first_replies(Ask("j", 0, self.workers.own, number, share, 1, ""), {})
-        assert all(reply.sums == f"{number} {point}".encode() for point, (_, reply) in found.items())
-        return {point: name for point, (name, _) in found.items()}
+        """Who sent each slot's reply."""
+        ask = Ask("j", 0, self.workers.own, number, self.shares[0], 1, ())
+        found = await self.group.first_replies(ask, spreading.Tree(self.workers.own))
+        assert all(reply.body == f"{number} {share}".encode() for share, (_, reply) in found.items())
+        return {self.shares.index(share): name for share, (name, _) in found.items()}
 
 
 async def test_spares_make_their_shares_at_first_and_then_rest():
-    rig = Rig()
+    readying = asyncio.create_task((rig := Rig()).group.keep_ready())
     assert list(await rig.step(0)) == list(await rig.step(1)) == [0, 1, 2, 3]
-    assert rig.asked == [f"w{n}" for n in (0, 1, 2, 3, 4, 5, 0, 1, 2, 3)]
+    assert rig.prepared == [f"w{n}" for n in range(6)] and rig.asked == [f"w{n}" for n in range(4)] * 2
+    readying.cancel()
+
+
+async def test_one_spare_passes_a_frozen_holder_until_an_idle_worker_has_its_share(monkeypatch):
+    monkeypatch.setattr(asking, "LEAST_PATIENCE_S", 1e6)
+    (rig := Rig(reserve=1, parts=2)).frozen = {"w1", "w8"}
+    for number in range(0, 12, 2):
+        for senders in await asyncio.gather(rig.step(number), rig.step(number + 1)):
+            assert list(senders) == [0, 2, 3, 4, 5]
+    assert rig.prepared == ["w8"] and not {"w6", "w7"} & {*rig.asked}
+    rig.thawed.set()
+    await rig.step(12)
+    rig.asked.clear()
+    assert (await rig.step(13))[1] == "w8" and sorted(rig.asked) == ["w0", "w2", "w3", "w8"]
 
 
 async def test_as_many_frozen_holders_as_spares_are_passed_without_a_timeout(monkeypatch):
@@ -93,11 +118,27 @@ async def test_an_idle_worker_takes_the_point_of_one_that_is_down_or_accused():
 
 
 def test_no_thin_matrix_is_relayed_by_a_doubtful_holder():
-    holders = tuple(Address(f"w{n}", "", 0) for n in range(40))
-    workers = asking.Workers(holders[9], Crew(holders), frozenset({"w0"}), late={"w1"})
-    relays = [each.name for each in workers.relays(range(40)).values()]
-    assert len(relays) == 39 - asking.FAN_OUT and max(map(relays.count, relays)) == asking.FAN_OUT
-    assert not {"w0", "w1", "w9"} & {*relays}
+    holders = [Address(f"w{n}", f"host{n}", 0) for n in range(40)]
+    tree = spreading.Tree(leader := holders[9])
+    sources = [tree.sources(each, doubtful=each in holders[:2]) for each in holders if each != leader]
+    relays = [each[0].name for each in sources[2:]]
+    assert max(map(relays.count, relays)) == spreading.FAN_OUT and max(map(len, sources)) == 5
+    assert all(each[-1] == leader and not {*holders[:2]} & {*each} for each in sources)
+
+
+def test_a_holder_that_is_asked_late_fetches_from_one_that_has_replied():
+    leader, *holders = (Address(f"w{n}", f"host{n}", 0) for n in range(9))
+    tree = spreading.Tree(leader)
+    for each in holders[:-1]:
+        tree.sources(each, doubtful=False)
+    tree.note_reply(holders[5])
+    assert tree.sources(holders[-1], doubtful=False) == (holders[5], leader)
+
+
+def test_a_thin_matrix_enters_each_machine_once():
+    tree = spreading.Tree(Address("leader", "own", 0))
+    holders = [Address(f"w{n}", f"host{n % 7}", 0) for n in range(56)]
+    assert sum(tree.sources(each, doubtful=False)[0].host != each.host for each in holders) == 7
 
 
 def answer(digest, **more):
@@ -105,7 +146,7 @@ def answer(digest, **more):
 
 
 def called(workers):
-    leaders = Leaders(plan(facts(), workers), lambda worker: worker.machine)
+    leaders = Leaders(plan(facts(), workers), Topology)
     return leaders, leaders.call(workers, leaders.lacking(bool, 0), bool, 0)
 
 
@@ -159,16 +200,31 @@ def test_another_leader_is_called_if_none_seconds_the_first_answer():
 
 def test_a_machine_has_at_most_one_point_of_a_group_on_the_target_pool():
     made = plan(facts(200_000, 60_000), workers := pool(600, per_machine=8))
-    assert (made.p, made.workers) == (10, 12) and made.groups > 1
-    assert len({each.machine for each in crew_order(workers)[: made.slots]}) == min(75, made.slots)
+    assert (made.p, made.workers) == (10, 16) and made.groups > 1
+    roles = choose_roles(made, crew_order(workers))
+    machines = [each.machine for each in roles.holders]
+    assert all(len({*machines[first : first + 16]}) == 16 for first in range(0, made.slots, 16))
+    assert (
+        len(
+            {each.machine for each in roles.leaders}
+            - {each.machine for each in roles.holders + roles.reserve}
+        )
+        == 4
+    )
+    raw = [each for slot, each in enumerate(roles.holders) if slot % 16 < 10]
+    assert all(len({each.machine for each in one}) == 7 for one in zip(raw, *roles.helpers, strict=True))
     assert [row for band in bands(made) for row in band] == list(range(200_000))
+
+
+def test_a_million_samples_fit_workers_of_the_default_size():
+    assert plan(replace(facts(1_000_000, 100_000), missing=1), pool(4)).p == 3
 
 
 @pytest.mark.parametrize(
     ("cohort", "workers", "message"),
     [
         (facts(markers=2**22 + 1), pool(4), "takes 4,194,304 of either"),
-        (facts(1_000_000), pool(4), "raise worker.memory_bytes"),
+        (facts(2_000_000), pool(4), "raise worker.memory_bytes"),
         (facts(), pool(1), "needs 2 workers"),
     ],
 )

@@ -11,10 +11,12 @@ import pytest
 from playwright.sync_api import expect
 
 import kinmul
+from kinmul.analyses.steps.pca import Pca
 from tests import needs
 from tests.api.test_page import browser, page, press, sign_in, submit  # noqa: F401
 from tests.cli.test_kinship import europeans, run  # noqa: F401
 from tests.genotypes.writers import study, write
+from tests.steps import local
 from tests.steps.local import populations, sine
 
 # ruff: noqa: F811
@@ -133,6 +135,32 @@ def test_verify_finds_one_wrong_number(here, ending, line, column):
     Path(f"a.{ending}").write_text("".join("\t".join(each) + "\n" for each in lines))
     with pytest.raises(kinmul.Corrupt, match="does not follow"):
         kinmul.verify("a.eigenvec", "a.bed", missing="pairwise")
+
+
+def test_verify_holds_a_result_of_the_first_version_to_that_versions_matrix(here, people):
+    trains = np.packbits(np.arange(150) < 100, bitorder="little").tobytes()
+    first = local.run(Pca(components=3, training=trains, version=1), people.calls[:, :799])
+    for name, numbers in (("a.eigenvec", first.by_sample), ("a.loadings", first.by_marker)):
+        headings, labels, _ = table(name)
+        lines = [headings, *([*own, *map(str, row[1:])] for own, row in zip(labels, numbers, strict=True))]
+        Path(name).write_text("".join("\t".join(each) + "\n" for each in lines))
+    np.savetxt("a.eigenval", first.summary[0, 1:])
+    with pytest.raises(kinmul.Corrupt, match="is no eigenvector"):
+        kinmul.verify("a.eigenvec", "a.bed", missing="pairwise")
+    notes = json.loads(Path("a.eigenvec.json").read_text())
+    del notes["provenance"]["plan"]["reducer"]["version"]
+    Path("a.eigenvec.json").write_text(json.dumps(notes))
+    kinmul.verify("a.eigenvec", "a.bed", missing="pairwise")
+
+
+def test_the_command_says_when_there_are_too_many_pairs_to_count(run):
+    write(replace(study(5001, 200), calls=populations(5001, 200, missing=0.02)), Path("many.bed"))
+    assert "taken from the two call rates" in run(f"pca many.bed --pcs 2 {OPTIONS} -o many").stderr
+    assert (
+        "two samples' call rates"
+        in json.loads(Path("many.eigenvec.json").read_text())["provenance"]["methods"]
+    )
+    kinmul.verify("many.eigenvec", "many.bed", missing="pairwise")
 
 
 def test_verify_finds_a_component_that_is_left_out(here):

@@ -7,12 +7,12 @@ import numpy as np
 import pytest
 
 import kinmul
-from kinmul.analyses.steps.pca import Pca, Projection
+from kinmul.analyses.steps.pca import Projection
 from kinmul.protocol import models, numbers
 from tests.client.support import object_of, overwrite
 from tests.cluster import running
 from tests.gateway.test_reading import tile_files
-from tests.steps.local import populations, run
+from tests.steps.local import Pca, populations, run
 from tests.waiting import wait_until
 from tests.worker.test_drills import restart
 
@@ -65,7 +65,7 @@ def midway(cluster, client, calls, **fields):
 def test_a_job_gives_the_bits_of_one_process(client, missing, scheme):
     calls, trains = cohort(missing), np.arange(1500) % 5 > 0
     found = kinmul.pca(as_array(calls), 6, client, train=trains, missing="pairwise", scheme=scheme)
-    assert_same_bits(found, answer := run(Pca.of(6, trains, 500), calls))
+    assert_same_bits(found, answer := run(Pca.func.of(6, trains, 500), calls))
     assert np.array_equal(found.trained, trains) and found.passes == answer.summary[1, 0]
     others = kinmul.project(as_array(calls[:77]), found, client, missing="pairwise", scheme=scheme)
     expected = run(Projection(components=6), calls[:77], answer.by_marker.T).by_sample
@@ -158,6 +158,10 @@ def test_frozen_workers_up_to_the_spares_are_passed_by_the_code(cluster, client)
             cluster[name].freeze()
     assert_same_bits(job.result(), run(Pca(), calls))
     assert job.report()["tiles"]["decoded"] == 1
+    spans = job.timeline()
+    assert {each.kind for each in spans} == {"sketch", "lead", "multiply", "check"}
+    checked = [each.stripe for each in spans if (each.worker, each.kind) == (leaders[1], "check")]
+    assert sorted(checked) == list(range(job.report()["steps_done"]))
     cluster.revive()
 
 

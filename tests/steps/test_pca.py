@@ -1,18 +1,22 @@
 """Principal components in one process, against a dense reference and against plink2."""
 
 import subprocess
+from dataclasses import replace
 
+import msgspec
 import numpy as np
 import pytest
 from blake3 import blake3
 
+from kinmul.analyses.kinds import AnyReducer
+from kinmul.analyses.steps import pair_counts
 from kinmul.analyses.steps.interface import Answer, NoAnswer, as_codes, from_packed_codes
-from kinmul.analyses.steps.pca import Pca, Projection
+from kinmul.analyses.steps.pca import Projection
 from kinmul.arithmetic.thin import library
 from kinmul.data.packing import pack
 from tests.cli.test_kinship import europeans, load  # noqa: F401
-from tests.genotypes.writers import write
-from tests.steps.local import exact_components, populations, run, sine, standardised
+from tests.genotypes.writers import study, write
+from tests.steps.local import Pca, exact_components, populations, run, sine, standardised
 
 
 @pytest.mark.parametrize(
@@ -55,6 +59,7 @@ def test_inbred_lines_have_their_weak_components_right(samples, markers):
     calls = np.where(rng.random(stray.shape) < 0.002, stray, lines)
     answer, (values, vectors) = run(Pca(), calls), exact_components(calls, 10)
     assert sine(answer.by_sample[:, 1:], vectors) < 5e-5 and np.allclose(answer.summary[0, 1:], values, 2e-5)
+    assert answer.summary[1, 1:].max() <= 1e-4
 
 
 def test_the_declared_residual_is_the_true_one():
@@ -65,20 +70,47 @@ def test_the_declared_residual_is_the_true_one():
     assert np.allclose(answer.summary[1, 1:], residuals, atol=1e-6) and residuals.max() < 1e-5
 
 
-@pytest.mark.parametrize(("blanked", "within"), [(0, 1e-4), (0.001, 1e-4), (0.01, 2e-4)])
-def test_real_people_have_plink2s_exact_components(europeans, tmp_path, blanked, within):  # noqa: F811
-    """plink2 divides by each pair's own number of markers, which the two call rates only predict."""
-    data = load(europeans, blanked)
-    write(data, tmp_path / "a.bed")
-    subprocess.run(["plink2", "--bfile", "a", "--pca", "10", "--out", "a"], cwd=tmp_path, check=True)
+def assert_as_plink2(data, folder):
+    write(data, folder / "a.bed")
+    subprocess.run(
+        ["plink2", "--bfile", "a", "--pca", "10", "--threads", "2", "--out", "a"], cwd=folder, check=True
+    )
     answer = run(Pca(), data.calls)
-    theirs = np.loadtxt(tmp_path / "a.eigenvec", usecols=range(-10, 0))
-    assert sine(answer.by_sample[:, 1:], theirs) < within
-    assert np.allclose(answer.summary[0, 1:], np.loadtxt(tmp_path / "a.eigenval"), rtol=1e-4)
+    theirs = np.loadtxt(folder / "a.eigenvec", usecols=range(-10, 0))
+    assert sine(answer.by_sample[:, 1:], theirs) < 1e-4
+    assert np.allclose(answer.summary[0, 1:], np.loadtxt(folder / "a.eigenval"), rtol=1e-4)
+
+
+@pytest.mark.parametrize("blanked", [0, 0.001, 0.01, 0.1])
+def test_real_people_have_plink2s_exact_components(europeans, tmp_path, blanked):  # noqa: F811
+    assert_as_plink2(load(europeans, blanked), tmp_path)
+
+
+@pytest.mark.parametrize("missing", [0, 0.01, 0.05, "two arrays"])
+def test_simulated_people_have_plink2s_exact_components(tmp_path, missing):
+    calls = populations(700, 4001, missing=0.002 if missing == "two arrays" else missing, lowest=0.005)
+    if missing == "two arrays":
+        calls[:300, :1500] = calls[300:, -1000:] = 3
+    assert_as_plink2(replace(study(*calls.shape), calls=calls), tmp_path)
+
+
+def test_pairs_are_counted_over_several_slabs_of_markers():
+    calls = populations(40, 70_001, missing=0.05)
+    assert sine(run(Pca(), calls).by_sample[:, 1:], exact_components(calls, 10)[1]) < 5e-5
+
+
+def test_more_equal_eigenvalues_than_a_pass_has_vectors_are_all_found():
+    """Each of 13 groups has the same people, and 60 alleles of its own."""
+    private = np.kron(np.eye(13, dtype=np.uint8), np.full((20, 60), 2, np.uint8))
+    calls = np.hstack([private, np.tile(populations(20, 300, groups=1), (13, 1))])
+    values, vectors = exact_components(calls, 12)
+    assert np.allclose(values, values[0], 1e-12)
+    assert sine(run(Pca(components=12), calls).by_sample[:, 1:], vectors) < 5e-5
 
 
 @pytest.mark.parametrize("missing", [0.01, 0.08])
-def test_with_missing_calls_they_are_those_of_the_stated_matrix(missing):
+def test_with_too_many_pairs_to_count_they_are_those_of_the_stated_matrix(missing, monkeypatch):
+    monkeypatch.setattr(pair_counts, "MOST_SAMPLES", 699)
     calls = populations(700, 2500, missing=missing)
     z, rates = standardised(calls), (calls < 3).mean(axis=1)
     matrix = z @ z.T / 2500 / np.where(np.eye(700), rates, np.outer(rates, rates))
@@ -93,7 +125,7 @@ def test_poorly_called_people_are_not_drawn_to_the_centre():
 @pytest.mark.parametrize("missing", [0, 0.02])
 def test_those_who_do_not_train_are_projected_and_change_nothing(missing):
     calls, trains = populations(400, 1500, missing=missing), np.arange(400) % 4 > 0
-    whole, alone = run(Pca.of(4, trains, 500), calls), run(Pca(components=4), calls[trains])
+    whole, alone = run(Pca.func.of(4, trains, 500), calls), run(Pca(components=4), calls[trains])
     assert np.array_equal(whole.by_sample[:, 0], trains)
     assert np.allclose(whole.by_sample[trains], alone.by_sample, atol=1e-6)
     others = run(Projection(components=4), calls[~trains], whole.by_marker.T)
@@ -125,11 +157,13 @@ def test_every_path_gives_the_same_bits(monkeypatch):
     assert len(found) == 1
 
 
-def test_the_bits_are_those_of_earlier_versions():
+@pytest.mark.parametrize(("stored", "bits"), [({}, "16d0d5976410c129"), ({"version": 2}, "6c5f633df6bd5675")])
+def test_the_bits_are_those_of_earlier_versions(stored, bits):
     """A lost tile is computed again, and must then have the same entries."""
     drawn = np.frombuffer(blake3(b"calls").digest(400 * 900), np.uint8).reshape(400, 900)
     calls = np.where(drawn > 252, 3, drawn % 3).astype(np.uint8)
-    assert blake3(run(Pca(), calls).tile(0, 400).tobytes()).hexdigest(8) == "16d0d5976410c129"
+    analysis = msgspec.convert({"kind": "pca", **stored}, AnyReducer)
+    assert blake3(run(analysis, calls).tile(0, 400).tobytes()).hexdigest(8) == bits
 
 
 def test_it_fails_if_it_has_not_converged():

@@ -5,11 +5,11 @@ import itertools
 import numpy as np
 import pytest
 
-from kinmul.arithmetic.thin import code, dense, library
+from kinmul.arithmetic.thin import code, dense, library, wire
 from kinmul.arithmetic.thin.share import Shape
 from kinmul.arithmetic.thin.step import CODINGS, LARGEST
 from kinmul.check import library as check_library
-from kinmul.check.thin import Sketch
+from kinmul.check.thin import Sketch, SketchPart, fresh_seed
 from kinmul.data.packing import pack
 from kinmul.errors import Unavailable
 from kinmul.worker.steps.shares import ShareMemory
@@ -34,7 +34,9 @@ def case(over, samples, markers, columns, seed=0):
 
 @OVER
 @pytest.mark.parametrize("missing_share", [0, 1], ids=["listed", "dense"])
-@pytest.mark.parametrize("size", [(1, 1, 1), (33, 513, 5), (700, 1101, 19), (1030, 7, 4)])
+@pytest.mark.parametrize(
+    "size", [(1, 1, 1), (33, 513, 5), (700, 1101, 19), (1030, 7, 4), (9, 8301, 2), (8301, 9, 2)]
+)
 def test_a_product_is_exact(path, over, size, missing_share):
     calls, thin = case(over, *size)
     shape = Shape(over, *calls.shape, 1)
@@ -69,11 +71,14 @@ def test_any_replies_of_as_many_points_as_blocks_decode(path, over, blocks, miss
 
 
 def sketch_of(calls):
-    sketch, packed = Sketch(*calls.shape, PLANES, PLANES), pack(calls)
-    for task in sketch.tasks:
-        sketch.add(task, 0, [packed[:7], packed[7:20]])
-        sketch.add(task, 20, [packed[20:]])
-    sketch.finish()
+    tasks, packed = list(itertools.product(["markers", "samples"], PLANES)), pack(calls)
+    sketch = Sketch(*calls.shape, tasks, seed := fresh_seed())
+    for rows in (range(30), range(30, len(calls))):
+        part, own = SketchPart(rows, calls.shape[1], tasks, seed), packed[rows]
+        for task in tasks:
+            part.add(task, 0, [own[:7], own[7:20]])
+            part.add(task, len(own[:20]), [own[20:]] * (len(own) > 20))
+        sketch.add(rows, part.finish())
     return sketch
 
 
@@ -94,6 +99,22 @@ def test_the_check_passes_the_product_and_nothing_else(over, check_path, monkeyp
     assert not sketch.passes(over, PLANES[::-1], thin, sums)
     calls[40, 2102] ^= 1
     assert not sketch_of(calls).passes(over, PLANES, thin, sums)
+
+
+@pytest.mark.parametrize("length", [1, 7, 100])
+@pytest.mark.parametrize(("kind", "bits"), [(np.int32, 1), (np.int32, 24), (np.int64, 33), (np.int64, 56)])
+def test_numbers_travel_in_the_fewest_bits_and_alike_on_every_path(path, kind, bits, length, monkeypatch):
+    numbers = np.random.default_rng(0).integers(-1 << bits - 1, 1 << bits - 1, (2, 3, length + 2), kind)
+    numbers[0, :2, 1], numbers[1] = [-1 << bits - 1, (1 << bits - 1) - 1], 0
+    message, found = wire.pack(numbers[:, :, 1:-1]), np.ones_like(numbers)
+    assert len(message) == 10 + 3 * (-(-length * bits // 8) + -(-length // 8))
+    wire.unpack(message, length, found[:, :, 1:-1])
+    assert np.array_equal(found[:, :, 1:-1], numbers[:, :, 1:-1]) and (found[:, :, [0, -1]] == 1).all()
+    for damaged in (message[:-1], b"", b"\xff" + message[1:]):
+        with pytest.raises(ValueError, match=r"do not hold|no numbers have"):
+            wire.unpack(damaged, length, found[:, :, 1:-1])
+    monkeypatch.setenv("KINMUL_KERNEL", library.PORTABLE)
+    assert wire.pack(numbers[:, :, 1:-1]) == message
 
 
 def dense_results(rows, length):

@@ -28,6 +28,7 @@ from kinmul.store.client import Store
 from kinmul.supervision import credentials
 from tests.cluster import command_line, of_those_left, wait_until
 from tests.store.rig import Stores, chunk, fill, unreadable
+from tests.store.signed import download_urls, upload_urls
 
 NAME = "store-0"
 KEY, SECRET = chunk("private", 2000)
@@ -217,7 +218,7 @@ async def test_a_signed_put_writes_its_size_to_its_staging_key_and_nothing_else(
     stores: Stores, http: httpx.Client
 ) -> None:
     store, staged = Store(stores.config), keys.staged("mine", 0)
-    [[url, *_]] = store.upload_urls([(staged, 4)], 60)
+    [[url, *_]] = upload_urls(store, [(staged, 4)], 60)
     source = f"/kinmul/{KEY}"
     tricks = [
         http.put(url, content=b"x"),
@@ -249,13 +250,11 @@ async def test_a_signed_put_writes_its_size_to_its_staging_key_and_nothing_else(
         http.put(url, headers=headers, content=b"four")
     http.put(url, content=b"mine").raise_for_status()
     assert [await store.get(staged), await store.get(KEY)] == [b"mine", SECRET]
-    with pytest.raises(ValueError, match="only staging"):
-        store.upload_urls([(KEY, 4)], 60)
 
 
 async def test_a_signed_get_reads_its_key_until_it_expires(stores: Stores, http: httpx.Client) -> None:
     store = Store(stores.config)
-    [[url, *_]], [[brief, *_]] = await store.download_urls([KEY], 60), await store.download_urls([KEY], 1)
+    [[url, *_]], [[brief, *_]] = await download_urls(store, [KEY], 60), await download_urls(store, [KEY], 1)
     assert url.startswith("https:" if stores.config.tls else "http:")
     assert http.get(url).content == SECRET
     assert http.get(url.replace(KEY, f"{keys.PROBES}{NAME}")).status_code == 403

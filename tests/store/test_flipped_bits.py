@@ -56,7 +56,7 @@ async def unsound(store: Store, prefix: str) -> list[str]:
 @pytest.mark.parametrize("place", ["memory", "link"])
 @pytest.mark.parametrize("what", ["chunk", "index", "derived chunk", "counts", "tile"])
 def test_what_is_confirmed_is_sound_in_the_store(cluster: Cluster, flips: Path, what: str, place: str):
-    kind = {"index": "index", "derived chunk": "staging", "tile": "tables"}.get(what, "cohorts")
+    kind = {"index": "index", "tile": "tables"}.get(what, "cohorts")
     calls, trigger = matrices.cohort(60, 500, len(what + place)), flips / f"{place}.{kind}"
     with cluster.connect() as client:
         parent = None if what in ("chunk", "index") else client.upload(calls)

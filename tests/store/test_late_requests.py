@@ -137,6 +137,7 @@ def test_deletes_that_are_held_until_the_same_data_has_come_back_remove_none_of_
         assert reused["reused"]
         repaired, twin = (archived(client.submit(b, a, reuse=False)) for _ in range(2))
         source.delete()
+        asyncio.run(Store(s3.config).put(keys.staged(derived.id, 0), b"as earlier versions left it"))
         site.delete(a, copy, derived, keyed, twin)
 
         a, copy = client.cohort(upload_with_key(api, A, "a")), client.upload(B)
@@ -226,7 +227,6 @@ def test_a_complete_upload_takes_no_more_chunks_and_its_client_still_gets_the_co
         derivation = {"first_chunk": 0, "rows": rows, "columns": columns, "swapped": swapped}
         derived = api.ask("POST", f"/uploads/{upload}/derive", **derivation)
         api.ask("POST", f"/uploads/{upload}/complete", digests=derived["digests"])
-        wait_until(lambda: not site.stored(keys.STAGING), "the staged chunks to be deleted")
-        written = proxy.writes(keys.staging_of(upload))
+        assert (written := proxy.writes(keys.chunks_of(upload))) == 2
         assert api.ask("POST", f"/uploads/{upload}/derive", **derivation) == derived
-        assert proxy.writes(keys.staging_of(upload)) == written
+        assert proxy.writes(keys.chunks_of(upload)) == written

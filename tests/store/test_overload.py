@@ -11,12 +11,13 @@ from kinmul.config import MIB
 from kinmul.store import keys
 from kinmul.store.client import Store
 from tests.store.rig import Stores, fill, unreadable
+from tests.store.signed import upload_urls
 
 PROMPT_S = 15  # sooner than stalled connections are given up on
 
 
 def stall(store: Store, key: str, size: int) -> socket.socket:
-    [[signed]] = store.upload_urls([(key, size)], 600)
+    [[signed]] = upload_urls(store, [(key, size)], 600)
     url = httpx.URL(signed)
     connection = socket.create_connection((url.host, url.port))
     head = b"PUT %s HTTP/1.1\r\nHost: %s\r\nContent-Length: %d\r\n\r\n" % (url.raw_path, url.netloc, size)
@@ -31,6 +32,6 @@ async def test_uploaders_that_stall_hold_up_nobody(tmp_path: Path, count: int, s
         for index in range(count):
             connections.enter_context(stall(store, keys.staged("stalled", index), size))
         assert await unreadable(store, await fill(store, "beside", 20)) == []
-        [[url]] = store.upload_urls([(key, 9)], 60)
+        [[url]] = upload_urls(store, [(key, 9)], 60)
         httpx.put(url, content=b"genotypes", timeout=PROMPT_S).raise_for_status()
         assert await store.get(key) == b"genotypes"

@@ -19,6 +19,7 @@ from kinmul.supervision.children import alive
 from tests.cluster import wait_until
 from tests.store.images import mounted
 from tests.store.rig import Stores, fill, on_disks, short_of_copies, unreadable, until
+from tests.store.signed import upload_urls
 
 NAME = "store-0"
 
@@ -120,7 +121,7 @@ async def test_a_disk_filled_by_someone_else_loses_nothing(tmp_path: Path) -> No
 
         hog = asyncio.to_thread(subprocess.run, ["fallocate", "-l", "1G", image.point / "hog"])
         await asyncio.gather(write_until_refused(), hog)
-        [[url]] = store.upload_urls([(keys.staged("cohort", 0), 1)], 60)
+        [[url]] = upload_urls(store, [(keys.staged("cohort", 0), 1)], 60)
         assert "<Code>QuotaExceeded<" in httpx.put(url, content=b"x").text
         assert await unreadable(store, objects) == []
         (image.point / "hog").unlink()

@@ -17,6 +17,7 @@ from kinmul.store.client import Missing, Store
 from tests.check.mutants import Mutant
 from tests.cluster import wait_until
 from tests.store.rig import Stores, chunk, fill, unreadable
+from tests.store.signed import download_urls, upload_urls
 
 NAME = "store-0"
 
@@ -66,7 +67,7 @@ async def test_deleting_a_prefix_takes_all_its_pages_and_spares_its_neighbour(
 
 async def test_signed_urls_carry_a_chunk_in_and_out(store: Store) -> None:
     key = keys.staged("cohort", 0)
-    [[put]], [[get]] = store.upload_urls([(key, 9)], 60), await store.download_urls([key], 60)
+    [[put]], [[get]] = upload_urls(store, [(key, 9)], 60), await download_urls(store, [key], 60)
     httpx.put(put, content=b"genotypes").raise_for_status()
     answer = httpx.get(get, headers={"Origin": "http://page.invalid"})
     assert answer.content == b"genotypes"
@@ -75,7 +76,7 @@ async def test_signed_urls_carry_a_chunk_in_and_out(store: Store) -> None:
 
 async def test_an_uploads_headers_are_not_stored_at_any_length(store: Store) -> None:
     """They count against no quota."""
-    [[url]] = store.upload_urls([(key := keys.staged("headers", 0), 4)], 600)
+    [[url]] = upload_urls(store, [(key := keys.staged("headers", 0), 4)], 600)
     with httpx.Client(timeout=120, trust_env=False) as http:
         http.put(url, content=b"four", headers={"Content-Type": "a" * 2000}).raise_for_status()
         for name in ("Content-Type", "Content-Disposition", "Cache-Control", "Content-Language"):
@@ -143,7 +144,7 @@ async def test_an_operators_own_s3_serves_in_place_of_the_nodes(stores: Stores) 
     config = msgspec.structs.replace(stores.config, nodes=(), external=external)
     store = Store(config)
     assert await unreadable(store, await fill(store, "external", 3)) == []
-    [[url]] = store.upload_urls([(keys.staged("external", 0), 1)], 60)
+    [[url]] = upload_urls(store, [(keys.staged("external", 0), 1)], 60)
     assert httpx.put(url, content=b"xx").status_code == 403
     assert httpx.put(url, content=iter([b"of no stated length"])).is_client_error
     httpx.put(url, content=b"x").raise_for_status()

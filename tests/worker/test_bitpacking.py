@@ -84,6 +84,8 @@ SPOILED = {
     "no bits": SOUND[:BITS] + bytes(4) + SOUND[BITS + 4 :],
     "too many bits": SOUND[:BITS] + bytes([33, 0, 0, 0]) + SOUND[BITS + 4 :],
     "fewer bits": SOUND[:BITS] + bytes([9, 0, 0, 0]) + SOUND[BITS + 4 :],
+    "one bit fewer": SOUND[:BITS] + bytes([SOUND[BITS] - 1]) + SOUND[BITS + 1 :],
+    "one bit more": SOUND[:BITS] + bytes([SOUND[BITS] + 1]) + SOUND[BITS + 1 :],
     "two products": packing.pack(PLAN, [TILE] * 2, b""),
     "six products": packing.pack(PLAN, [TILE] * 6, b""),
 }

@@ -13,6 +13,7 @@ from kinmul.planning.plan import CohortFacts
 from kinmul.pool.spreading import Homes
 from kinmul.protocol.tasks import Address
 from kinmul.worker import peers
+from kinmul.worker.inputs import neighbours
 from kinmul.worker.inputs import rows as inputs
 from kinmul.worker.inputs.cache import DiskCache
 from kinmul.worker.inputs.fetching import Fetcher
@@ -49,8 +50,8 @@ async def stack():
         yield stack
 
 
-async def serve(stack, name, holder):
-    server = http.HttpServer("key", None, peers.routes(holder, None, None))
+async def serve(stack, name, holder, *has):
+    server = http.HttpServer("key", None, peers.routes(holder, None, None, *has))
     stack.push_async_callback(server.close)
     return Address(name, "127.0.0.1", await server.start("127.0.0.1", 0))
 
@@ -143,7 +144,7 @@ async def pool_of(stack, folder, store, size):
         others = connect(stack)
         others.chunks = peers.Policy("peer", min_delay_s=60)  # backups would blur the counts
         pool.append(inputs.Inputs(name, DiskCache(folder / name, 1 << 20), 1 << 20, others, store))
-        addresses.append(await serve(stack, name, pool[-1].answer))
+        addresses.append(await serve(stack, name, pool[-1].answer, pool[-1].has))
     for each in pool:
         each.homes = Homes(addresses)
     return pool
@@ -160,6 +161,27 @@ async def test_the_store_sends_one_copy_whoever_reads_and_whenever(stack, tmp_pa
     pool = await pool_of(stack, tmp_path, store, 8)
     for readers in (pool[:4], pool[4:]):
         assert await asyncio.gather(*(read_all(each, store) for each in readers)) == 4 * [store.parts]
+    assert Counter(store.reads) == Counter(list(store.objects))
+
+
+async def test_a_pool_that_has_grown_fourfold_reads_nothing_from_the_store_again(stack, tmp_path):
+    store = Store(40)
+    pool = await pool_of(stack, tmp_path, store, 40)
+    everyone = pool[0].homes
+    for size in 10, 40:
+        for each in pool:
+            each.homes = Homes(everyone.pool[:size])
+        assert await read_all(pool[size - 1], store) == store.parts
+    assert Counter(store.reads) == Counter(list(store.objects))
+
+
+async def test_with_a_third_of_the_pool_gone_the_store_still_sends_one_copy(stack, tmp_path):
+    store = Store(100)
+    pool = await pool_of(stack, tmp_path, store, 16)
+    gone = [await serve(stack, f"gone-{n}", failing) for n in range(8)]
+    for each in pool:
+        each.homes = Homes([*each.homes.pool, *gone])
+    assert await asyncio.gather(*(read_all(each, store) for each in pool[:4])) == 4 * [store.parts]
     assert Counter(store.reads) == Counter(list(store.objects))
 
 
@@ -187,6 +209,37 @@ async def test_a_new_chunk_reaches_a_home_that_missed_the_first_offer(stack, tmp
     async with asyncio.timeout(40):
         while not (tmp_path / "worker-1" / f"{digest}.stored").exists():
             await asyncio.sleep(0.05)
+
+
+def sharing_a_cache(stack, folder, stores):
+    caches = [folder / f"worker-{n}" for n in range(len(stores))]
+    disks = [DiskCache(own, 1 << 20, lambda own=own: set(caches) - {own}) for own in caches]
+    return [
+        inputs.Inputs("", disk, 1 << 20, connect(stack), store)
+        for disk, store in zip(disks, stores, strict=True)
+    ]
+
+
+async def test_neighbours_that_want_the_same_chunks_at_once_fetch_each_once(stack, tmp_path, monkeypatch):
+    for limit in "STALE_S", "LONGEST_WAIT_S":
+        monkeypatch.setattr(neighbours, limit, 1e6)
+    machine = sharing_a_cache(stack, tmp_path, [store := Store(30)] * 4)
+    assert await asyncio.gather(*(read_all(each, store) for each in machine)) == 4 * [store.parts]
+    assert all(store.reads.count(chunks.digest(part)) == 1 for part in store.parts)
+    assert not list(tmp_path.glob("*/*.coming"))
+
+
+@pytest.mark.parametrize(("trouble", "unlimited"), [("paused", "LONGEST_WAIT_S"), ("hangs", "STALE_S")])
+async def test_a_neighbour_that_gets_nowhere_is_not_waited_for(
+    stack, tmp_path, monkeypatch, trouble, unlimited
+):
+    monkeypatch.setattr(neighbours, "LONGEST_WAIT_S", 0.1)
+    monkeypatch.setattr(neighbours, unlimited, 1e6)
+    other, worker = sharing_a_cache(stack, tmp_path, [store := Store(3)] * 2)
+    with other._neighbours.fetching(chunks.digest(store.parts[0])):
+        if trouble == "paused":
+            other._neighbours._looking.cancel()
+        assert await read_all(worker, store) == store.parts
 
 
 async def test_a_chunk_that_is_kept_packed_is_compressed_once(stack, tmp_path, monkeypatch):

@@ -89,8 +89,8 @@ def test_a_researcher_cannot_fill_a_workers_memory_through_an_upload_url(cluster
         ).json()
         for [url] in api.post(f"{upload['id']}/urls", json={"chunks": [0, 1, 2]}).json()["urls"]:
             assert httpx.put(url, content=bytes(150 * MIB), timeout=100).status_code == 403
-        for index in range(3):  # as an S3 would that ignores a signed length
-            asyncio.run(Store(cluster.config).put(keys.staged(upload["id"], index), bytes(150 * MIB)))
+        too_large = keys.cohort_chunk(upload["id"], "0" * 64)  # as a gateway would that ignores the length
+        asyncio.run(Store(cluster.config).put(too_large, bytes(150 * MIB)))
         answer = api.post(f"{upload['id']}/complete", json={"digests": ["0" * 64] * 3})
     assert answer.json()["reason"] == "bad-input"
     assert take_peak([worker.actor() for worker in cluster.workers]) - idle < MEMORY // 1024

@@ -47,10 +47,12 @@ def test_every_table_is_exact_and_only_the_culprit_is_quarantined(cluster: Clust
     assert named == [cluster.workers[0].name]
 
 
-def test_kinship_is_the_same_as_without_the_culprit(cluster: Cluster) -> None:
+@pytest.mark.parametrize(("seeds", "p", "q"), [([1], 1, 4), ([1, 2], 2, 2)], ids=["within", "between"])
+def test_kinship_is_the_same_as_without_the_culprit(cluster: Cluster, seeds, p, q) -> None:
+    """Every point has a tile. Within one cohort, 2 x 2 would leave the point below the diagonal without."""
     client = cluster.connect()
-    cohort = client.upload(matrices.cohort(200, 500, 1))
-    job = client.kinship(cohort, p=2, q=2, workers=4, reuse=False)
+    cohorts = [client.upload(matrices.cohort(200, 500, seed)) for seed in seeds]
+    job = client.kinship(*cohorts, p=p, q=q, workers=4, reuse=False)
     pairs = job.result(timeout=100).read()
     assert job.report()["quarantined"] == [cluster.workers[0].name]
-    assert pairs.tobytes() == client.kinship(cohort, reuse=False).result(timeout=100).read().tobytes()
+    assert pairs.tobytes() == client.kinship(*cohorts, reuse=False).result(timeout=100).read().tobytes()

@@ -2,7 +2,7 @@ import random
 
 import pytest
 
-from kinmul.pool.sessions import STALLED
+from kinmul.scheduling.health import STALLED
 from kinmul.worker.resources.pulse import BEAT_S, Pulse
 
 SLICE_S = 0.02

@@ -61,3 +61,16 @@ async def test_an_error_that_equal_weights_would_cancel_is_caught(context, colum
     error[0, 1], error[1, 0] = 1, -1
     assert await passes(context, 0, column)
     assert not await passes(context, 0, column, error)
+
+
+async def test_a_panels_sketch_serves_later_jobs_until_a_wrong_tile_has_met_it(context, monkeypatch):
+    monkeypatch.setattr(type(context.plan), "panel_side", 0)
+    made, sketch = [], sketching.sketch
+    monkeypatch.setattr(sketching, "sketch", lambda *given: made.append(given[1]) or sketch(*given))
+    plan = msgspec.json.encode(context.plan)
+    jobs = [JobContext(name, 1, plan, context.equipment) for name in "abcd"]
+    assert await passes(jobs[0], 0, 1) and await passes(jobs[1], 0, 1)
+    assert not await passes(jobs[2], 0, 1, error=1)
+    assert made == [0, 1, 1, 1], "the other side has fresh weights in each job"
+    assert await passes(jobs[3], 0, 1)
+    assert made[4:] == [0, 1]

@@ -55,6 +55,31 @@ async def test_a_second_silence_is_news_though_it_begins_while_the_first_is_reme
     assert watch.silent not in {(), *said}
 
 
+async def test_a_worker_that_is_often_a_little_late_is_reported_only_once(monkeypatch):
+    async def probe(_: Address) -> bool:
+        for _ in range(steps):  # which the watcher counts too, however busy this machine is
+            await asyncio.wait([asyncio.Future()], timeout=watching.STEP_S)
+        return True
+
+    monkeypatch.setattr(watching, "AGAIN_S", 0)
+    monkeypatch.setattr(watching.AdaptiveTimeout, "BRIEF_S", 1e6)
+    watch, steps = watching.Watch(POOL[0].name, probe), 6
+    watch.see_pool(POOL[:2])
+    await watch.look()
+    assert watch.silent
+    await asyncio.gather(*watch._probes.values())
+    await watch.look()
+    assert not watch.silent
+
+
+def test_brief_delays_that_keep_coming_are_no_silence_but_pauses_buy_no_patience():
+    for delay_s, extra_s in (0.2, 0.2), (20, 0.005):
+        timeout = watching.AdaptiveTimeout()
+        for number in range(200):
+            timeout.observe(0.001 if number % 20 else delay_s)
+        assert timeout.extra_for_silence_s == pytest.approx(extra_s)
+
+
 def test_only_a_change_that_matters_for_placing_is_news():
     told = Report(stalled=0.1, silent=(("a", 1),))
     assert watching.is_news(told, Report(silent=(("a", 1), ("b", 1))))

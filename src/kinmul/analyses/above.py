@@ -23,6 +23,7 @@ def least_above(threshold: float) -> int:
 
 
 class AboveReducer(Reducer, frozen=True, tag="above"):
+    is_pairwise = True
     quantity = TableReducer.quantity
 
     @classmethod

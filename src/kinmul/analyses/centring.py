@@ -10,7 +10,6 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from kinmul.analyses.terms import Counts
 from kinmul.errors import Refused
 
 _WORDS = 1 << 15  # of 32 calls each, that are counted at a time, so that they stay in the cache
@@ -24,8 +23,8 @@ class Centring:
     masks: NDArray[np.uint64]  # (digits, words): the bits of a packed row that count 2^digit in its total
 
     @classmethod
-    def of(cls, counts: Counts) -> "Centring":
-        samples, copies = int(counts[0].sum()), counts[:, 1] + 2 * counts[:, 2]
+    def of(cls, counts: NDArray[np.signedinteger]) -> "Centring":
+        samples, copies = int(counts[0].sum()), counts[:, 1] + np.int64(2) * counts[:, 2]
         if 8 * samples**2 * len(counts) >= 1 << 63:  # each marker adds at most 2·(2n)² to a numerator
             raise Refused(
                 "bad-input",

@@ -10,6 +10,7 @@ An entry is the mean of the terms over the markers called in both samples. The m
 
 import math
 from collections.abc import Sequence
+from itertools import chain
 from typing import Literal, Self
 
 import msgspec
@@ -23,6 +24,8 @@ from kinmul.arithmetic.kernel.operand import CALLED, DOSAGE, GenotypeCoding
 from kinmul.errors import Refused
 
 Method = Literal["gcta", "plink2", "vanraden"]
+_MOST_SCREENED = 1 << 20  # markers. A screen takes 170 bytes for each, and cannot be split into spans
+_SLAB = 1 << 14  # markers at a time
 
 # An entry of a sparse matrix, with row ≥ column. `markers` were called in both samples.
 RELATIONSHIP = np.dtype([("row", "<i4"), ("column", "<i4"), ("markers", "<i4"), ("value", "<f8")])
@@ -41,6 +44,13 @@ def select(
     found["row"], found["column"] = at[1] + columns.start, at[0] + rows.start
     found["value"], found["markers"] = values[at], np.broadcast_to(markers, values.shape)[at]
     return found
+
+
+def _moments(counts: NDArray[np.signedinteger]) -> list[NDArray[np.float64]]:
+    """Each marker's n called samples, its s copies, and n² · 2p(1 − p) = s(2n − s) / 2."""
+    called = counts[:, :3].sum(axis=1).astype(np.float64)
+    copies = counts[:, 1] + 2 * counts[:, 2].astype(np.float64)
+    return [called, copies, copies * (2 * called - copies) / 2]
 
 
 class GrmReducer(Reducer, frozen=True, tag="grm"):
@@ -63,16 +73,25 @@ class GrmReducer(Reducer, frozen=True, tag="grm"):
         return self.method == "vanraden" and not has_missing
 
     def terms(self, counts: Counts) -> RealTerms:
-        """With n called samples and s copies, n · (a − 2p) = n·a − s and n² · 2p(1 − p) = s(2n − s) / 2."""
-        called = counts[:, :3].sum(axis=1).astype(np.float64)
-        copies = counts[:, 1] + 2.0 * counts[:, 2]
-        divisors = copies * (2 * called - copies) / 2
-        varies = divisors > 0
-        if not varies.any():
+        if not _moments(counts)[2].any():
             raise Refused("bad-input", "no marker has two alleles, so there is nothing to scale by")
+        return self.terms_of_some(counts, self.variance(counts))
+
+    def variance(self, counts: NDArray[np.signedinteger]) -> float:
+        """The mean of all markers' variances if the method scales by that, and else 0."""
+        if self.method != "vanraden":
+            return 0.0
+        slabs = (_moments(counts[at : at + _SLAB]) for at in range(0, len(counts), _SLAB))
+        each = ((divisors / called.clip(1) ** 2).tolist() for called, _, divisors in slabs)
+        return math.fsum(chain.from_iterable(each)) / int(counts[:, :3].any(axis=1).sum())
+
+    def terms_of_some(self, counts: Counts, variance: float) -> RealTerms:
+        """Of the markers with these counts, given the whole cohort's `variance`."""
+        called, copies, divisors = _moments(counts)
+        varies = divisors > 0
         if self.method == "vanraden":
-            variance = math.fsum(divisors[varies] / called[varies] ** 2) / np.count_nonzero(called)
             divisors = called**2 * variance
+        # n · (a − 2p) = n·a − s.
         # All calls at a marker with one allele equal its mean, so its other terms are never needed.
         centred = (called[:, None] * np.arange(3) - copies[:, None]) * varies[:, None]
         products = centred[:, :, None] * centred[:, None, :]
@@ -81,7 +100,11 @@ class GrmReducer(Reducer, frozen=True, tag="grm"):
 
     def rounding(self, counts: Counts, digest: str) -> Rounding:
         rounding = choose_rounding(terms := self.terms(counts), digest, skip_zeros=self.method == "gcta")
-        in_range = 0 < (self.minimum or 0) <= 4 and terms.max() < grm_screen.LARGEST_TERM
+        in_range = (
+            len(counts) <= _MOST_SCREENED
+            and 0 < (self.minimum or 0) <= 4
+            and terms.max() < grm_screen.LARGEST_TERM
+        )
         if in_range and grm_screen.pays(screen := self.screen(counts), counts):
             return msgspec.structs.replace(rounding, screen=int(grm_screen.weights(screen).sum()))
         return rounding

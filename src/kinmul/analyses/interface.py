@@ -20,7 +20,10 @@ from kinmul.analyses.terms import Counts, RealTerms, Rounding
 from kinmul.arithmetic.kernel.operand import Entries, GenotypeCoding
 from kinmul.errors import Refused
 
-Kind = Literal["table", "above", "kinship", "grm", "pca", "projection"]
+Kind = Literal[
+    "table", "above", "kinship", "grm", "pca", "projection",
+    "ancestry", "regression", "pc-relate", "pc-relate-grm",
+]  # fmt: skip
 
 # How much a sparse answer will hold is not known in advance. This is room for about a hundred relatives each.
 SPARSE_BYTES_PER_SAMPLE = 1000
@@ -46,6 +49,7 @@ class ExactTile:
     # If the reducer has a `least_entry`, perhaps in place of the product: the row and column in this tile and
     # the value of each entry that reaches it, in any order.
     large: NDArray[np.int32] | None = None
+    scores: NDArray[np.float32] | None = None  # on PC-Relate's diagonal: its samples' part of the model
 
     @property
     def unpadded(self) -> list[Entries]:
@@ -61,6 +65,7 @@ class Reducer(msgspec.Struct, frozen=True, tag_field="kind"):
     # True if `reduce` returns the only product unchanged, so that Freivalds' test covers all that is stored.
     stores_product: ClassVar[bool] = False
     needs_counts: ClassVar[bool] = False
+    is_pairwise: ClassVar[bool] = False  # no other sample changes a pair's value, so tiles outlast a batch
     has_terms: ClassVar[bool] = False  # it weights each marker, by `terms`
     needs_autosomes: ClassVar[bool] = False  # markers on X, Y or MT would bias it
     quantity: ClassVar[str]  # what it computes, as the plural subject of a methods section
@@ -73,6 +78,11 @@ class Reducer(msgspec.Struct, frozen=True, tag_field="kind"):
     def with_method(self, method: str) -> Self:
         """The same reducer, if it has several methods and a submission has named one."""
         raise Refused("bad-input", f'the reducer "{self.kind}" has no methods; leave out method')
+
+    @property
+    def newcomers(self) -> tuple[int, int]:
+        """It keeps only the pairs from this row on, and those from this column on."""
+        return 0, 0
 
     def as_planned(self, *, has_missing: bool) -> Self:
         """The reducer as a new plan holds it. A stored answer whose reducer this changes is not reused."""
@@ -94,6 +104,10 @@ class Reducer(msgspec.Struct, frozen=True, tag_field="kind"):
     def screens(self, markers: int, missing_share: float) -> bool:
         """Whether a new plan should code only the first of those products. See `screen.py`."""
         return False
+
+    def recount_price(self, markers: int, missing_share: float) -> float:
+        """What the maker and the checker each spend on a tile beyond its products, in plain products."""
+        return 0
 
     def centres(self, *, has_missing: bool) -> bool:
         """Whether it can do without its terms, by centring the plain table. See `centring.py`."""

@@ -47,7 +47,9 @@ class KinshipReducer(Reducer, frozen=True, tag="kinship"):
     rounded_twice: bool | UnsetType = UNSET
     # Whether tiles may end in CALLS records. New plans say so if calls are missing, and earlier ones do not.
     lists_calls: bool | UnsetType = UNSET
+    new_from: tuple[int, int] | UnsetType = UNSET  # see `newcomers`
 
+    is_pairwise = True
     needs_counts = True
     needs_autosomes = True
     quantity = "KING-robust kinship coefficients (Manichaikul et al. 2010)"
@@ -55,6 +57,10 @@ class KinshipReducer(Reducer, frozen=True, tag="kinship"):
     @classmethod
     def asked(cls, minimum: float | None, *, one_cohort: bool) -> Self:
         return cls(minimum, within=one_cohort)
+
+    @property
+    def newcomers(self) -> tuple[int, int]:
+        return self.new_from or (0, 0)
 
     def as_planned(self, *, has_missing: bool) -> Self:
         return replace(self, lists_calls=True) if has_missing else self
@@ -88,6 +94,8 @@ class KinshipReducer(Reducer, frozen=True, tag="kinship"):
 
     def laid_out(self, tile: ExactTile) -> NDArray[np.generic]:
         pairs = self.reduce(tile)
+        if self.new_from:
+            pairs = pairs[(pairs["row"] >= self.new_from[0]) | (pairs["column"] >= self.new_from[1])]
         if self.lists_calls is True and len(calls := self._calls(tile, pairs)):
             return np.concatenate([storage.lay_out(pairs), storage.lay_out(calls)])
         return storage.lay_out(pairs)
@@ -104,7 +112,8 @@ class KinshipReducer(Reducer, frozen=True, tag="kinship"):
 
     def describe_reduction(self) -> str:
         kept = "" if self.minimum is None else f", keeping pairs of at least {self.minimum:g}"
-        return f"Two workers derived the coefficients' counts independently and agreed{kept}."
+        only = " Only pairs with a sample of the latest batch were computed." if self.new_from else ""
+        return f"Two workers derived the coefficients' counts independently and agreed{kept}.{only}"
 
     def _calls(self, tile: ExactTile, pairs: NDArray[np.void]) -> NDArray[np.void]:
         """CALLS records of the samples that a reader cannot judge by their pairs alone.
@@ -117,6 +126,7 @@ class KinshipReducer(Reducer, frozen=True, tag="kinship"):
         for side, (field, span) in enumerate((("row", tile.rows), ("column", tile.columns))):
             called, het = tile.counts[side][:, :3].sum(axis=1), tile.counts[side][:, 1]
             listed = (2 * called <= tile.markers) & at_edge[side]
+            listed[: max(0, self.newcomers[side] - span.start)] = False
             listed[duplicates[field] - span.start] = True
             found += [(side, span[at], called[at], het[at]) for at in np.flatnonzero(listed)]
         return np.array(found, CALLS)
@@ -148,11 +158,15 @@ class KinshipReducer(Reducer, frozen=True, tag="kinship"):
 
 def coefficients(pairs: NDArray[np.void]) -> NDArray[np.float64]:
     """The kinship of each PAIR record: the same number that `reduce` compared with the minimum."""
+    if _is_adjusted(pairs):
+        return np.asarray(pairs["kinship"], np.float64)
     return _coefficient(4 * pairs["ibs0"] + _ibs1(pairs), np.minimum(pairs["het1"], pairs["het2"]))
 
 
 def six_digits(pairs: NDArray[np.void]) -> NDArray[np.float64]:
     """The kinship as plink2 prints it: within 5e-9 of a tie in the last digit, it takes the even one."""
+    if _is_adjusted(pairs):
+        return coefficients(pairs)
     value = _rounded_twice(4 * pairs["ibs0"] + _ibs1(pairs), np.minimum(pairs["het1"], pairs["het2"]))
     with np.errstate(divide="ignore", invalid="ignore"):
         scale = 10.0 ** (5 - np.floor(np.log10(np.abs(value))))
@@ -178,7 +192,7 @@ def degree_numbers(pairs: NDArray[np.void]) -> tuple[list[str], NDArray[np.intp]
         )
     first_degree = (value >= FIRST_DEGREE) & (value < DUPLICATE)
     tests = {
-        "unknown": ~supported | (first_degree & (fewer_het < FIRST_DEGREE_HET)),
+        "unknown": ~supported | np.isnan(value) | (first_degree & (fewer_het < FIRST_DEGREE_HET)),
         "duplicate": value >= DUPLICATE,
         "parent-child": (value >= FIRST_DEGREE) & (pairs["ibs0"] < PARENT_CHILD_IBS0 * fewer_het),
         "siblings": value >= FIRST_DEGREE,
@@ -199,12 +213,14 @@ def poorly_called(calls: NDArray[np.void], markers: int, threshold: float | None
     return np.unique(poor) if len(poor) else poor  # the first call of `unique` takes 30 ms
 
 
-def expand(data: bytes, *, within: bool, turned: bool) -> tuple[NDArray[np.void], NDArray[np.void]]:
+def expand(
+    data: bytes, record: np.dtype[np.void] = PAIR, *, within: bool, turned: bool
+) -> tuple[NDArray[np.void], NDArray[np.void]]:
     """A stored tile's PAIR and CALLS records, `turned` for a job that is the stored one's transpose.
 
     Within one cohort, every sample is given as a row.
     """
-    pairs, calls = storage.expand_lists(data, PAIR, CALLS)
+    pairs, calls = storage.expand_lists(data, record, CALLS)
     return as_asked(pairs, calls, within=within, turned=turned)
 
 
@@ -222,6 +238,11 @@ def transposed(pairs: NDArray[np.void]) -> NDArray[np.void]:
     for field, other in ("row", "column"), ("het1", "het2"):
         turned[field], turned[other] = pairs[other], pairs[field]
     return turned
+
+
+def _is_adjusted(pairs: NDArray[np.void]) -> bool:
+    """Whether these are PC-Relate's records, whose kinship does not follow from their counts."""
+    return "kinship" in (pairs.dtype.names or ())
 
 
 def _ibs1(pairs: NDArray[np.void]) -> NDArray[np.int32]:

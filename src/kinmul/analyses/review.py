@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.analyses.kinship import DUPLICATE, THIRD_DEGREE, coefficients, degrees
+from kinmul.data import id_blocks
 from kinmul.data.labels import SourceLabels
 
 LISTED = 10_000  # entries of each list. Identical samples could make millions
@@ -67,11 +68,17 @@ class Review:
 class Reviewer:
     """Looks at PAIR records as they pass, in memory that follows the samples and not the pairs."""
 
-    def __init__(self, sides: Sequence[SourceLabels], shape: tuple[int, int], minimum: float | None) -> None:
-        """`sides` has one cohort if the pairs lie within it."""
+    def __init__(
+        self,
+        sides: Sequence[SourceLabels],
+        shape: tuple[int, int],
+        minimum: float | None,
+        new_from: Sequence[int] = (0, 0),
+    ) -> None:
+        """`sides` has one cohort if the pairs lie within it. Pairs before `new_from` were not computed."""
         self._sides, self._degrees = sides, Counter[str]()
         self._relatives = [np.zeros(count, np.int64) for count in shape[: len(sides)]]
-        self._namesakes = _namesakes(sides)
+        self._namesakes = {(a, b) for a, b in _namesakes(sides) if a >= new_from[0] or b >= new_from[1]}
         # The list tells that two samples are not one person only if it would have had them otherwise.
         self._lists_duplicates = minimum is None or minimum <= DUPLICATE
         self._confirmed: set[tuple[int, int]] = set()
@@ -89,6 +96,8 @@ class Reviewer:
         np.add.at(self._relatives[0], related["row"], 1)
         np.add.at(self._relatives[-1], related["column"], 1)
         alike = ~(values < DUPLICATE)
+        for side, field in (self._sides[0], "row"), (self._sides[-1], "column"):
+            id_blocks.prefetch(side.samples, pairs[field])
         for pair, degree in zip(pairs[alike][["row", "column"]].tolist(), named[alike], strict=True):
             if pair in self._namesakes:
                 self._confirmed.add(pair)
@@ -146,13 +155,13 @@ def _namesakes(sides: Sequence[SourceLabels]) -> set[tuple[int, int]]:
     A sample is paired only with the first that has its ID, so that the pairs stay as few as the samples.
     """
     short, long = sorted((sides[0].samples or [], sides[-1].samples or []), key=len)
-    if sides[1:]:
-        shared = set(short).intersection(long)  # a lookup makes no set of the panel's IDs
-    else:
-        shared = {iid for iid, count in Counter(long).items() if count > 1}
-    if not shared:
+    wanted = set(short) if sides[1:] else id_blocks.repeated(long)
+    if not (
+        shared := {long[row] for row in id_blocks.find(long, wanted)}
+    ):  # a lookup reads few of a panel's IDs
         return set()
-    found = [[(row, iid) for row, iid in enumerate(side.samples or ()) if iid in shared] for side in sides]
+    lists = [side.samples or [] for side in sides]
+    found = [[(row, iids[row]) for row in id_blocks.find(iids, shared)] for iids in lists]
     repeated = {iid for own in found for iid, count in Counter(map(itemgetter(1), own)).items() if count > 1}
 
     def key(side: SourceLabels, row: int, iid: str) -> tuple[str, str]:

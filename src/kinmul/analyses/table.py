@@ -18,6 +18,7 @@ UNSCALED = (
 
 class TableReducer(Reducer, frozen=True, tag="table"):
     stores_product = True
+    is_pairwise = True
     quantity = "Inner products of allele counts"
 
     @classmethod

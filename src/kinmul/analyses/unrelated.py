@@ -7,25 +7,45 @@ the set is never smaller than plink2's. journal/an-unrelated-set.md compares the
 
 import heapq
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping, Set
 from itertools import filterfalse
 
 Relatives = dict[int, set[int]]  # of each sample that has any
 
 
-def choose(samples: int, related: Iterable[tuple[int, int]], without: Collection[int] = ()) -> list[int]:
-    """The samples to keep, in order. Each of the others is in `without`, or related to one that is kept."""
+def choose(
+    samples: int,
+    related: Iterable[tuple[int, int]],
+    without: Collection[int] = (),
+    preferred: Set[int] = frozenset(),
+) -> list[int]:
+    """The samples to keep, in order. Each of the others is in `without`, or related to one that is kept.
+
+    A `preferred` sample gives way only to another preferred one.
+    """
     graph: Relatives = defaultdict(set)
     for first, second in related:
         if first not in without and second not in without:
             graph[first].add(second)
             graph[second].add(first)
     dropped = {*graph, *without}  # and not those that are kept, who may be millions
+    if kept := _unrelated_in(_among(graph, graph.keys() & preferred)):
+        graph = _among(graph, set(graph).difference(kept, *map(graph.__getitem__, kept)))
+    dropped -= kept | _unrelated_in(graph)
+    return list(filterfalse(dropped.__contains__, range(samples)))
+
+
+def _unrelated_in(graph: Relatives) -> set[int]:
+    kept: set[int] = set()
     for family in _families(graph):
-        dropped -= max(
+        kept |= max(
             keep_least_related(family, drop_most_related(family)), keep_least_related(family), key=len
         )
-    return list(filterfalse(dropped.__contains__, range(samples)))
+    return kept
+
+
+def _among(graph: Relatives, samples: set[int]) -> Relatives:
+    return {sample: graph[sample] & samples for sample in samples}
 
 
 def worse_duplicates(duplicates: Iterable[tuple[int, int]], called: Mapping[int, int]) -> set[int]:

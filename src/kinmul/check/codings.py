@@ -22,6 +22,8 @@ def required(reducer: str, *, has_missing: bool, centred: bool = False) -> list[
         return [(IS_CALLED, IS_CALLED)] if has_missing else []
     if reducer in ("table", "above"):
         return [(ALLELES, ALLELES)]
+    if reducer in ("pc-relate", "pc-relate-grm"):
+        return [(ALLELES_LESS_ONE, ALLELES_LESS_ONE)]
     if reducer != "kinship":
         raise ValueError(f"the check does not know which products the reducer {reducer!r} takes")
     if not has_missing:

@@ -47,11 +47,17 @@ def expected(left: Sketch, right: Sketch) -> list[int]:
     largest = (2 * 255) ** 2 * left.weights.shape[1] * right.weights.shape[1]
     step = ((1 << 63) - 1) // largest  # so many markers cannot overflow an int64
     totals = np.zeros(TRIALS, object)
+    compiled = path() != "numpy" and all(
+        each.dtype == np.int32 and each.flags.c_contiguous and each.shape == (TRIALS, left.sums.shape[1])
+        for each in (left.sums, right.sums)
+    )
     for at in range(0, left.sums.shape[1], step):
-        span = slice(at, at + step)
-        totals += np.einsum("tk,tk->t", left.sums[:, span], right.sums[:, span], dtype=np.int64).astype(
-            object
-        )
+        a, b = left.sums[:, at : at + step], right.sums[:, at : at + step]
+        if compiled:
+            call("multiply_sums", a, b, left.sums.shape[1], a.shape[1], more := np.empty(TRIALS, np.int64))
+        else:
+            more = np.einsum("tk,tk->t", a, b, dtype=np.int64)
+        totals += more.astype(object)
     return list(totals)
 
 

@@ -1,6 +1,6 @@
 """Which samples a tile stands for, and where in a cohort's input chunks they lie."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -12,6 +12,13 @@ def of_tile(tile: int, shape: tuple[int, int], samples_of_b: int) -> tuple[range
     lefts = range(0, samples_of_b, shape[1])
     top, left = tile // len(lefts) * shape[0], lefts[tile % len(lefts)]
     return range(top, top + shape[0]), range(left, left + shape[1])
+
+
+def covering(spans: list[range], markers: int) -> list[range]:
+    """The same spans, if they have each marker once. Product and check would agree on a gap."""
+    if [0, *(span.stop for span in spans)] != [*(span.start for span in spans), markers]:
+        raise ValueError(f"the spans do not cover {markers:,} markers")
+    return spans
 
 
 @dataclass(frozen=True)
@@ -48,3 +55,16 @@ class Chunking:
             parts.append(rows[max(span.start, held.start) - held.start : span.stop - held.start])
         first = max(span.start, min(chunks) * self.height)
         return range(first, first + sum(map(len, parts))), parts
+
+    def cut_joined(self, span: range, joined: NDArray[np.uint8]) -> tuple[range, list[NDArray[np.uint8]]]:
+        """As `cut`, of some markers of all the chunks that hold `span`, end to end."""
+        real = range(self.samples)[span.start : span.stop]
+        return real, [joined[span.start % self.height :][: len(real)]]
+
+
+def in_few_chunks(pairs: NDArray[np.intp], sides: Sequence[Chunking], most: int) -> list[NDArray[np.intp]]:
+    """The places of these pairs of samples, in groups that lie in at most so many chunks of each side."""
+    down, across = (np.unique(pairs[:, s] // sides[s].height, return_inverse=True)[1] // most for s in (0, 1))
+    groups = down * (across.max() + 1) + across
+    order = np.argsort(groups, kind="stable")
+    return np.split(order, np.flatnonzero(np.diff(groups[order])) + 1)

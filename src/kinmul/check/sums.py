@@ -86,7 +86,12 @@ def count_codes(packed: NDArray[np.uint8]) -> NDArray[np.int64]:
         for column, chosen in enumerate((packed & 0x55, packed & 0xAA, packed & packed // 2 & 0x55)):
             bits[:, column] = np.bitwise_count(chosen).sum(axis=1)
     else:
-        call("count_bits", packed, *packed.shape, bits)
+        call(
+            "count_bits_wide" if path() != "avx2" and call("runs_vector_popcount") else "count_bits",
+            packed,
+            *packed.shape,
+            bits,
+        )
     low, high, both = bits.T
     return np.stack([4 * packed.shape[1] - low - high + both, low - both, high - both, both], axis=1)
 

@@ -18,14 +18,33 @@ from kinmul.check.freivalds import TRIALS, Sketch
 _SLAB = 4096  # markers whose terms are worked out at a time, so that only the result is large
 
 
-def rounded(counts: bytes, method: str, fraction_bits: int) -> Iterator[tuple[slice, NDArray[np.int64]]]:
-    """The rounded terms of a few markers at a time, as (3, 3, markers). `counts` has four int32 each."""
+def mean_variance(counts: bytes) -> float:
+    """Over the markers that have a call. `counts` has four int32 each."""
+    table = np.frombuffer(counts, "<i4").reshape(-1, 4)
+    has_call = np.asarray(table[:, :3].any(axis=1))
+
+    def variances() -> Iterator[float]:
+        for at in range(0, len(table), _SLAB):
+            none, one, two, _ = table[at : at + _SLAB][has_call[at : at + _SLAB]].T
+            counted, other = 2.0 * two + one, 2.0 * none + one
+            yield from (counted * other / 2 / np.square((counted + other) / 2)).tolist()
+
+    return math.fsum(variances()) / int(has_call.sum())
+
+
+def rounded(
+    counts: bytes, method: str, fraction_bits: int, variance: float | None = None
+) -> Iterator[tuple[slice, NDArray[np.int64]]]:
+    """The rounded terms of a few markers at a time, as (3, 3, markers).
+
+    If `counts` are those of only some markers, VanRaden's method needs the `mean_variance` of all.
+    """
     none, one, two, _ = np.frombuffer(counts, "<i4").reshape(-1, 4).T
     counted, other = 2.0 * two + one, 2.0 * none + one
     samples, divisor = (counted + other) / 2, counted * other / 2
     if method == "vanraden":
         squares = np.square(samples[samples > 0])
-        divisor[samples > 0] = squares * (math.fsum(divisor[samples > 0] / squares) / len(squares))
+        divisor[samples > 0] = squares * (variance or mean_variance(counts))
     elif method not in ("gcta", "plink2"):
         raise ValueError(f"the check does not know the method {method!r}")
     divisor[(counted == 0) | (other == 0)] = np.inf
@@ -37,11 +56,15 @@ def rounded(counts: bytes, method: str, fraction_bits: int) -> Iterator[tuple[sl
 
 
 def of_relationship(
-    counts: bytes, method: str, fraction_bits: int, digit: Callable[[NDArray[np.int64]], NDArray[np.int64]]
+    counts: bytes,
+    method: str,
+    fraction_bits: int,
+    digit: Callable[[NDArray[np.int64]], NDArray[np.int64]],
+    variance: float | None = None,
 ) -> NDArray[np.int32]:
     """One digit of the rounded terms, as (3, 3, markers)."""
     found = np.empty((3, 3, len(counts) // 16), np.int32)
-    for span, whole in rounded(counts, method, fraction_bits):
+    for span, whole in rounded(counts, method, fraction_bits, variance):
         found[:, :, span] = digits = digit(whole)
         if not np.array_equal(found[:, :, span], digits):
             raise ValueError("terms of over 32 bits could overflow the check")

@@ -134,14 +134,15 @@ def list_workers(context: typer.Context, json: options.Json = False) -> None:
     if json:
         print_json(pool)
     else:
-        heading = ("WORKER", "MACHINE", "STATE", "CORES", "G MULTIPLY-ADDS/S", "KERNEL", "BACKLOG", "NOTE")
+        power = "CORES", "G MULTIPLY-ADDS/S", "KERNEL"
+        heading = ("WORKER", "MACHINE", "STATE", *power, "BACKLOG", "RACK", "NOTE")
         print_rows([heading, *map(_worker_row, pool)])
 
 
 def _worker_row(worker: models.WorkerInfo) -> tuple[object, ...]:
     power = f"{worker.cores:.3g}", f"{worker.rate / 1e9:,.0f}", worker.kernel
     backlog = facts.duration(worker.backlog_s)
-    return worker.name, worker.machine, worker.state, *power, backlog, worker.note or ""
+    return worker.name, worker.machine, worker.state, *power, backlog, worker.rack, worker.note or ""
 
 
 @workers.command()

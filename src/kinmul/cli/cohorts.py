@@ -1,4 +1,4 @@
-"""Commands that upload, list, share and delete cohorts."""
+"""Commands that upload, list, grow, share and delete cohorts."""
 
 import warnings
 from typing import Annotated
@@ -8,6 +8,7 @@ import typer
 from kinmul.cli import access, options
 from kinmul.cli.display import Terminal, bar, confirm, print_json, print_rows, remark
 from kinmul.client import facts
+from kinmul.client.cohorts import appending
 from kinmul.client.connection import connect
 from kinmul.data.cohorts.name_lists import mostly_not_found
 from kinmul.data.cohorts.patterns import in_pattern_order
@@ -16,7 +17,7 @@ from kinmul.data.cohorts.sources import read_source
 
 Which = Annotated[str, typer.Argument(metavar="COHORT", help="A cohort's name or ID.")]
 
-cohorts = typer.Typer(help="List, filter, share and delete cohorts.")
+cohorts = typer.Typer(help="List, append to, filter, share and delete cohorts.")
 
 
 @options.reading_without("align")
@@ -60,6 +61,33 @@ def list_cohorts(json: options.Json = False) -> None:
         remark("There are no cohorts yet; see `kinmul upload --help`.")
 
 
+@cohorts.command()
+@options.all_reading
+def append(
+    which: Which,
+    files: Annotated[list[str], typer.Argument(help="The new samples' file, or one for each chromosome.")],
+    key: Annotated[str | None, typer.Option(help="The same key appends only once.")] = None,
+    reading: Reading = options.READING,
+    json: options.Json = False,
+) -> None:
+    """Add samples to a cohort, and print the new version's ID. The name and shares pass on to it."""
+    client, terminal = connect(), Terminal()
+    client.cohort(which)
+    with terminal.reading():
+        source = read_source(in_pattern_order(files), reading)
+    for note in mostly_not_found([source], reading):
+        terminal.note(note)
+    with terminal.uploading(source) as progress:
+        grown = appending.append(
+            client._service, which, source, reading, key=key, progress=progress, note=terminal.note
+        )
+    remark(f"Appended {source.samples:,} samples. Version {grown.version} has {grown.samples:,}.")
+    if json:
+        print_json(grown)
+    else:
+        print(grown.id)
+
+
 @cohorts.command("filter")
 @options.reading_without(*(OPTIONS.keys() - {*Filters.__annotations__, "autosomes"}))
 def filter_cohort(
@@ -99,7 +127,7 @@ def unshare(which: Which, json: options.Json = False) -> None:
 
 @cohorts.command()
 def delete(which: Which, json: options.Json = False) -> None:
-    """Delete a cohort's genotypes from the service."""
+    """Delete a cohort's genotypes from the service. A name means all its versions, and an ID only one."""
     cohort = connect().cohort(which)
     cohort.delete()
     confirm(f"Deleted cohort {cohort.id}.", {"id": cohort.id, "deleted": True}, json)

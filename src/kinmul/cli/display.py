@@ -1,5 +1,6 @@
 """Data goes to stdout; progress and remarks go to stderr."""
 
+import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
@@ -13,6 +14,7 @@ from kinmul.cli.messages import printable
 from kinmul.cli.messages import remark as remark
 from kinmul.cli.progress import ProgressLine
 from kinmul.client.cohorts.deriving import StoredSource
+from kinmul.client.facts import duration
 from kinmul.client.job import Job
 from kinmul.client.requests import Monitor
 from kinmul.client.tiles.stored import StoredResult
@@ -21,6 +23,7 @@ from kinmul.data.cohorts.source import Source, describe
 from kinmul.protocol import models
 
 INTERRUPTED = 130
+PACE_KNOWN_S = 3.0
 
 
 def print_facts(facts: Mapping[str, str]) -> None:
@@ -39,7 +42,20 @@ def print_rows(rows: Iterable[Sequence[object]]) -> None:
 def bar(doing: str) -> Iterator[Progress]:
     """Shows a progress bar, and yields the function that advances it."""
     with ProgressLine(doing) as line:
-        yield lambda done, total: line.update(done, total, f"{done}/{total}")
+        began = time.monotonic()
+
+        def advance(done: int, total: int) -> None:
+            taken_s = time.monotonic() - began
+            left_s = taken_s * (total - done) / done if done and taken_s > PACE_KNOWN_S else None
+            line.update(done, total, f"{done}/{total}{_time_left(left_s)}")
+
+        yield advance
+
+
+def _time_left(seconds: float | None) -> str:
+    if not seconds:
+        return ""
+    return f", about {duration(seconds) if seconds >= 10 else f'{max(1, round(seconds))} s'} left"
 
 
 def spinner(doing: str) -> AbstractContextManager[object]:
@@ -59,6 +75,9 @@ class Terminal(Monitor):
             " and ".join(f"{verb} {Path(each.name).name}" for verb, each in zip(doing, sources, strict=True))
         )
 
+    def follow(self, job: Job[StoredResult]) -> None:
+        follow(job)
+
     def note(self, text: str) -> None:
         remark(f"Note: {text}")
 
@@ -77,8 +96,7 @@ def follow(job: Job[StoredResult], *, archived: bool = False) -> None:
                     note = "reused" if info.reused else info.state
                 if info.state == "done" and archived:
                     note += f", {info.tiles.archived}/{info.tiles.total} tiles archived"
-                if info.seconds_left:
-                    note += f", about {max(1, round(info.seconds_left))} s left"
+                note += _time_left(info.seconds_left)
                 if info.waiting_for:
                     note += f", waiting for {info.waiting_for}"
                 elif info.slow_because:

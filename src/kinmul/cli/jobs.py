@@ -6,10 +6,12 @@ import typer
 
 from kinmul.cli import options
 from kinmul.cli.arguments import a_and_b
-from kinmul.cli.display import Terminal, confirm, follow, print_facts, print_json, print_rows
+from kinmul.cli.display import Terminal, confirm, follow, print_facts, print_json, print_rows, remark
 from kinmul.client import facts
 from kinmul.client.connection import connect
+from kinmul.client.job import Job
 from kinmul.client.requests import Computing, request_table
+from kinmul.client.tiles.stored import StoredResult
 from kinmul.data.cohorts.reading import Reading
 from kinmul.errors import Refused
 from kinmul.protocol import models
@@ -46,6 +48,23 @@ def submit(
         follow(job)
     if json:
         print_json(job.info)
+
+
+def check_detaching(**given: object) -> None:
+    """Refuses those of the options that were given, since --detach would ignore them."""
+    for name in filter(given.get, given):
+        hint = "leave out one of the two" if name == "dry_run" else "give it to `kinmul fetch`"
+        raise typer.BadParameter(
+            f"it does not go with --detach; {hint}", param_hint=f"--{name.replace('_', '-')}"
+        )
+
+
+def show_detached(job: Job[StoredResult], json: bool) -> None:
+    remark(f"See `kinmul status {job.id}`, and `kinmul fetch {job.id} --out FILE`.")
+    if json:
+        print_json(job.info)
+    else:
+        print(job.id)
 
 
 def show_dry_run(run: models.DryRun, json: bool) -> None:

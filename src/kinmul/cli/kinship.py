@@ -1,26 +1,36 @@
 """`kinmul kinship` finds the related pairs of samples."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Literal
 
 import typer
 
-from kinmul.cli import options
+from kinmul.cli import options, relating
 from kinmul.cli.arguments import a_and_b
 from kinmul.cli.display import Terminal, bar, confirm, follow
-from kinmul.cli.jobs import show_dry_run
+from kinmul.cli.jobs import check_detaching, show_detached, show_dry_run
 from kinmul.client.connection import connect
 from kinmul.client.export.destinations import check_apart, check_text, sidecar
 from kinmul.client.export.kin0 import check_unrelated, save
+from kinmul.client.export.pcs import beside, has_model
 from kinmul.client.job import Job
-from kinmul.client.requests import Computing, request_kinship
-from kinmul.client.results.pairs import Pairs, describe_poorly_called, reviewer_of, unrelated_rows
-from kinmul.data.cohorts.reading import Reading
+from kinmul.client.pc_relate import request_pairs
+from kinmul.client.requests import Computing
+from kinmul.client.results.pairs import (
+    Pairs,
+    describe_poorly_called,
+    read_preferred,
+    reviewer_of,
+    unrelated_rows,
+)
+from kinmul.data.cohorts.reading import NameList, Reading
 
 _OUT = typer.Option("--out", "-o", help="The .kin0 file to write. Its provenance goes to FILE.json.")
 _MIN = typer.Option(
     "--min", help="Keep only pairs of at least this kinship: 0.0442 reaches the third degree."
 )
+_NEW = typer.Option("--new", help="List only the pairs with a sample of a stored cohort's latest batch.")
+_METHOD = typer.Option(help="king is KING-robust. pc-relate allows for mixed ancestry, within one cohort.")
 _UNRELATED = typer.Option(
     help="Also write a set of samples in which no pair is above --min (by default 0.0442), for --keep."
 )
@@ -32,7 +42,13 @@ def kinship(
     out: Annotated[Path | None, _OUT] = None,
     minimum: Annotated[float | None, _MIN] = None,
     unrelated: Annotated[Path | None, _UNRELATED] = None,
+    prefer: options.Prefer = None,
+    new: Annotated[bool, _NEW] = False,
+    method: Annotated[Literal["king", "pc-relate"], _METHOD] = "king",
+    pcs: relating.Pcs = None,
+    train: relating.Train = None,
     reuse: options.Reuse = True,
+    detach: options.Detach = False,
     dry_run: options.DryRun = False,
     reading: Reading = options.READING,
     all_chromosomes: options.AllChromosomes = False,
@@ -42,37 +58,65 @@ def kinship(
     scheme: options.Scheme = "polynomial",
     json: options.Json = False,
 ) -> None:
-    """Compute KING-robust kinship and its counts, within A or between A and B."""
-    if out:
+    """Compute kinship and its counts, by KING-robust or PC-Relate, within A or between A and B."""
+    if detach:
+        check_detaching(out=out, unrelated=unrelated, dry_run=dry_run)
+    elif out:
         check_text(out)
     elif not dry_run:
         raise typer.BadParameter("give the .kin0 file to write", param_hint="--out")
+    preferred = read_preferred(prefer, unrelated=bool(unrelated), new=new)
     a, b = a_and_b(files, align=reading.align)
     if unrelated:
         check_unrelated(unrelated, one_cohort=b is None)
         if unrelated == out:
             raise typer.BadParameter("it names the same file as --out", param_hint="--unrelated")
-    check_apart([out, out and sidecar(out), unrelated], [a, b, *reading.list_files])
+    how = relating.adjusting(method, pcs, train, dry_run=dry_run)
+    written = [out, sidecar(out), *[beside(out)] * (method == "pc-relate")] if out else []
+    check_apart([*written, unrelated], [a, b, how.pcs, train, *reading.list_files])
+    check_apart(written, [prefer])  # which has been read, so the new set may replace it
     computing = Computing(p=p, q=q, workers=workers, scheme=scheme, reuse=reuse)
-    request = request_kinship(
-        connect(), a, b, reading, computing, Terminal(), minimum=minimum, all_chromosomes=all_chromosomes
+    request = request_pairs(
+        connect(),
+        a,
+        b,
+        reading,
+        computing,
+        Terminal(),
+        how,
+        minimum=minimum,
+        all_chromosomes=all_chromosomes,
+        new=new,
     )
     if out and not dry_run:
-        download_pairs(request.submit(), out, json, unrelated)
+        download_pairs(request.submit(), out, json, unrelated, preferred)
+    elif detach:
+        show_detached(request.submit(), json)
     else:
         show_dry_run(request.dry_run(), json)
 
 
-def download_pairs(job: Job[Pairs], out: Path, json: bool, unrelated: Path | None = None) -> None:
+def download_pairs(
+    job: Job[Pairs], out: Path, json: bool, unrelated: Path | None = None, prefer: NameList | None = None
+) -> None:
     check_text(out)
+    if unrelated:
+        check_text(unrelated)
+        check_apart([out, sidecar(out), unrelated], [])
     follow(job)
     pairs = job.result()
-    lists = {unrelated: unrelated_rows(pairs, pairs.cutoff())} if unrelated else {}
+    lists = {unrelated: unrelated_rows(pairs, pairs.cutoff(), prefer)} if unrelated else {}
     poor = pairs.poorly_called()
     with bar(f"fetch {out.name}") as progress:
         count, review = save(pairs, pairs.tiles(progress), out, poor, reviewer_of(pairs), lists)
     answer = {**job.info.model_dump(), "out": out, "pairs": count, "poorly_called": poor, "review": review}
-    told = f"Wrote {out}: {count:,} pairs over {job.info.markers:,} markers, exact and checked."
+    markers = pairs.provenance.get("markers_compared", job.info.markers)
+    told = f"Wrote {out}: {count:,} pairs over {markers:,} markers, "
+    told += (
+        f"by PC-Relate, checked.{relating.describe_model(pairs)}"
+        if has_model(pairs)
+        else "exact and checked."
+    )
     if unrelated:
         answer["unrelated"] = kept = len(lists[unrelated])
         told += f"\nWrote {unrelated}: {kept:,} of {pairs.shape[0]:,} samples, "

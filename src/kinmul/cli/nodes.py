@@ -40,6 +40,10 @@ def up(
     worker_nodes: Annotated[
         int | None, typer.Option(min=1, help="The Ray nodes among which the workers are divided. Default: 4.")
     ] = None,
+    racks: Annotated[
+        int | None,
+        typer.Option(min=1, help="Deals the worker nodes among so many. Default: as before, or one each."),
+    ] = None,
     ray: Annotated[
         str | None, typer.Option(metavar="ADDRESS", help="Run the workers on this Ray cluster.")
     ] = None,
@@ -71,6 +75,7 @@ def up(
         directory / up.CONFIGURATION,
         workers=workers,
         worker_nodes=worker_nodes,
+        racks=racks,
         coordinators=coordinators,
         drivers=drivers,
         replicated=replicated,

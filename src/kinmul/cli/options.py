@@ -26,8 +26,15 @@ Cohorts = Annotated[
     ),
 ]
 DryRun = Annotated[bool, Option("--dry-run", help="Show the plan and its forecast, and compute nothing.")]
+Detach = Annotated[
+    bool,
+    Option("--detach", help="Print the job's ID once it is accepted, and leave the rest to `kinmul fetch`."),
+]
 Key = Annotated[str | None, Option(help="The same key gives the same job, so a script may be run again.")]
 Reuse = Annotated[bool, Option(help="Reuse a stored result of the same inputs, if there is one.")]
+Prefer = Annotated[
+    Path | None, Option(help="Samples that --unrelated keeps if it can, such as an earlier release's set.")
+]
 Missing = Annotated[Literal["refuse", "pairwise"], Option(help=OPTIONS["missing"].metadata["description"])]
 AllChromosomes = Annotated[
     bool, Option("--all-chromosomes", help="Count X, Y and MT (23, 24, 26) too.", rich_help_panel=_READING)

@@ -7,6 +7,7 @@ from typing import Self
 from kinmul.cli.messages import printable, remark
 
 SHOWN_AFTER_S = 0.3  # a shorter step needs no bar, and importing Rich takes a tenth of a command's start
+LOGGED_EVERY_S = 60.0  # without a terminal, as in a batch job
 
 
 class ProgressLine:
@@ -26,8 +27,11 @@ class ProgressLine:
         self._ended.set()
         self._drawing.join()
         if self._stays:
-            line = f"{self._doing} ({time.monotonic() - self._began:.1f} s) {self._state[2]}".rstrip()
-            remark(printable(line))
+            self._print()
+
+    def _print(self) -> None:
+        line = f"{self._doing} ({time.monotonic() - self._began:.1f} s) {self._state[2]}".rstrip()
+        remark(printable(line))
 
     def update(self, done: int, total: int, note: str) -> None:
         self._state = done, total, note
@@ -38,6 +42,8 @@ class ProgressLine:
         from rich import console, progress
 
         if not (screen := console.Console(stderr=True)).is_terminal:
+            while not self._ended.wait(LOGGED_EVERY_S):
+                self._print()
             return
         with progress.Progress(
             progress.TextColumn("{task.description}", markup=False),

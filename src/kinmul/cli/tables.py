@@ -5,7 +5,8 @@ from typing import Annotated, cast
 
 import typer
 
-from kinmul.analyses.kinds import OF_SEVERAL_STEPS
+from kinmul.analyses.kinds import OF_RELATIONSHIPS, OF_SEVERAL_STEPS
+from kinmul.analyses.pc_relate import PAIRS_OF
 from kinmul.cli import options
 from kinmul.cli.arguments import a_and_b
 from kinmul.cli.display import Terminal, bar, confirm, follow
@@ -19,14 +20,23 @@ from kinmul.client.export import destinations
 from kinmul.client.job import Job
 from kinmul.client.requests import Computing, request_above, request_table
 from kinmul.client.results.components import Scores
-from kinmul.client.results.grm import RelationshipMatrix, SparseRelationshipMatrix
-from kinmul.client.results.pairs import Pairs
+from kinmul.client.results.grm import Format, RelationshipMatrix, SparseRelationshipMatrix
+from kinmul.client.results.pairs import Pairs, read_preferred
 from kinmul.client.results.sparse import SparseTable
 from kinmul.client.results.table import Table
 from kinmul.data.cohorts.reading import Reading
 
 _OUT = typer.Option("--out", "-o", help="The .zarr or .npy to write. The labels of a .npy go to FILE.json.")
+_FETCHED = typer.Option("--out", "-o", help="The file or prefix to write, as for the job's own command.")
+_UNRELATED = typer.Option(help="For kinship: also write a set of samples of which no two are related.")
+_FORMAT = typer.Option(help="For a relationship matrix, as in `kinmul grm`.")
+_BATCH = typer.Option(
+    help="A file or pattern that was appended to A. Give it for each batch, in their order."
+)
 _ABOVE = typer.Option(help="Keep only the entries greater than this, and write them as tab-separated text.")
+_SAMPLE = typer.Option(
+    metavar="N", help="Check only N random entries, such as 300, and the pairs around them."
+)
 _MIN = typer.Option(
     "--min", help="The least value that belongs in a list or a .grm.sp. By default its provenance says."
 )
@@ -62,15 +72,27 @@ def multiply(
         show_dry_run(request.dry_run(), json)
 
 
-def fetch(job_id: options.JobId, out: Annotated[Path, _OUT], json: options.Json = False) -> None:
+def fetch(
+    job_id: options.JobId,
+    out: Annotated[Path, _FETCHED],
+    unrelated: Annotated[Path | None, _UNRELATED] = None,
+    prefer: options.Prefer = None,
+    format: Annotated[Format | None, _FORMAT] = None,
+    json: options.Json = False,
+) -> None:
     """Wait for a job, and download its table, its pairs as .kin0, its matrix or its components."""
-    job = connect().job(job_id)
-    if job.info.reducer == "kinship":
-        download_pairs(cast(Job[Pairs], job), out, json)
+    job, preferred = connect().job(job_id), read_preferred(prefer, unrelated=bool(unrelated))
+    for option, given, kinds in ("--unrelated", unrelated, PAIRS_OF), ("--format", format, OF_RELATIONSHIPS):
+        if given and job.info.reducer not in kinds:
+            raise typer.BadParameter(f"job {job.id} has a {job.info.reducer!r} result", param_hint=option)
+    if job.info.reducer in PAIRS_OF:
+        download_pairs(cast(Job[Pairs], job), out, json, unrelated, preferred)
     elif job.info.reducer in OF_SEVERAL_STEPS:
         download_components(cast(Job[Scores], job), out, json)
-    elif job.info.reducer == "grm":
-        download_matrix(cast(Job[RelationshipMatrix | SparseRelationshipMatrix], job), out, "gcta", json)
+    elif job.info.reducer in OF_RELATIONSHIPS:
+        download_matrix(
+            cast(Job[RelationshipMatrix | SparseRelationshipMatrix], job), out, format or "gcta", json
+        )
     else:
         (destinations.check_destination if job.info.reducer == "table" else destinations.check_text)(out)
         _download(cast(Job[Table | SparseTable], job), out, json)
@@ -88,6 +110,8 @@ def verify(
         list[str], typer.Argument(metavar="A [B]", help="The genotype files that it was made from.")
     ],
     minimum: Annotated[float | None, _MIN] = None,
+    sample: Annotated[int | None, _SAMPLE] = None,
+    batch: Annotated[list[str] | None, _BATCH] = None,
     onto: Annotated[Path | None, typer.Option(help="For a projection, the prefix of its components.")] = None,
     reading: Reading = options.READING,
     all_chromosomes: options.AllChromosomes = False,
@@ -107,6 +131,8 @@ def verify(
             b,
             progress=progress,
             min=minimum,
+            sample=sample,
+            batches=batch or (),
             onto=onto,
             all_chromosomes=all_chromosomes,
             **options.keywords(reading),
@@ -120,6 +146,8 @@ def verify(
         verdict = f"is right: its {verified.pairs:,} pairs were counted again, and none is left out"
     if verified.tolerance is not None:
         verdict = f"is right: every entry was computed again, and agrees within {verified.tolerance:g}"
+    if verified.sampled:
+        verdict = f"has passed a check of a sample: {verified.sampled}"
     confirm(f"{table} {verdict}. {hashes}.", verified, json)
 
 

@@ -2,26 +2,28 @@
 
 import os
 from pathlib import Path
-from typing import Unpack, overload
+from typing import Literal, Unpack, cast, overload
 
 from kinmul.analyses.grm import Method
 from kinmul.client.cohorts.inputs import Input
 from kinmul.client.connection import Client, connect
 from kinmul.client.export.destinations import check_apart
 from kinmul.client.export.kin0 import check_unrelated
+from kinmul.client.job import Job
+from kinmul.client.pc_relate import Adjusting, Pcs, request_matrix, request_pairs
+from kinmul.client.pca import Training
 from kinmul.client.requests import (
     Computing,
     Monitor,
     request_above,
-    request_grm,
-    request_kinship,
     request_table,
 )
 from kinmul.client.results.grm import RelationshipMatrix, SparseRelationshipMatrix
-from kinmul.client.results.pairs import Pairs
+from kinmul.client.results.pairs import Pairs, read_preferred
 from kinmul.client.results.sparse import SparseTable
 from kinmul.client.results.table import Table
-from kinmul.data.cohorts.reading import Missing, Reading, ReadingOptions, with_options
+from kinmul.data.cohorts.reading import Missing, Names, Reading, ReadingOptions, with_options
+from kinmul.errors import Refused
 from kinmul.planning.plan import Scheme
 
 
@@ -101,6 +103,58 @@ def multiply(
     return request.submit().result()
 
 
+@overload
+def kinship(
+    a: Input,
+    b: Input | None = None,
+    min: float | None = None,
+    missing: Missing | None = None,
+    client: Client | None = None,
+    *,
+    method: Literal["king", "pc-relate"] = "king",
+    pcs: Pcs | None = None,
+    train: Training | None = None,
+    unrelated: str | os.PathLike[str] | None = None,
+    prefer: Names | None = None,
+    new: bool = False,
+    align: bool = False,
+    all_chromosomes: bool = False,
+    p: int | None = None,
+    q: int | None = None,
+    workers: int | None = None,
+    scheme: Scheme = "polynomial",
+    reuse: bool = True,
+    detach: Literal[False] = False,
+    **options: Unpack[ReadingOptions],
+) -> Pairs: ...
+
+
+@overload
+def kinship(
+    a: Input,
+    b: Input | None = None,
+    min: float | None = None,
+    missing: Missing | None = None,
+    client: Client | None = None,
+    *,
+    method: Literal["king", "pc-relate"] = "king",
+    pcs: Pcs | None = None,
+    train: Training | None = None,
+    unrelated: str | os.PathLike[str] | None = None,
+    prefer: Names | None = None,
+    new: bool = False,
+    align: bool = False,
+    all_chromosomes: bool = False,
+    p: int | None = None,
+    q: int | None = None,
+    workers: int | None = None,
+    scheme: Scheme = "polynomial",
+    reuse: bool = True,
+    detach: Literal[True],
+    **options: Unpack[ReadingOptions],
+) -> Job[Pairs]: ...
+
+
 @with_options
 def kinship(
     a: Input,
@@ -109,7 +163,12 @@ def kinship(
     missing: Missing | None = None,
     client: Client | None = None,
     *,
+    method: Literal["king", "pc-relate"] = "king",
+    pcs: Pcs | None = None,
+    train: Training | None = None,
     unrelated: str | os.PathLike[str] | None = None,
+    prefer: Names | None = None,
+    new: bool = False,
     align: bool = False,
     all_chromosomes: bool = False,
     p: int | None = None,
@@ -117,9 +176,10 @@ def kinship(
     workers: int | None = None,
     scheme: Scheme = "polynomial",
     reuse: bool = True,
+    detach: bool = False,
     **options: Unpack[ReadingOptions],
-) -> Pairs:
-    """KING-robust kinship over the autosomes. `.to_pandas()` gives the columns of a .kin0 file.
+) -> Pairs | Job[Pairs]:
+    """Kinship over the autosomes. `.to_pandas()` gives the columns of a .kin0 file.
 
     Args:
         a: Samples by markers: a path, a pattern or a list of paths, an array, a DataFrame or DataArray,
@@ -127,25 +187,47 @@ def kinship(
         b: The second cohort. With it, the pairs are those between A and B, and otherwise those within A.
         min: Keeps only the pairs of at least this kinship. 0.0442 reaches the third degree.
         client: By default `kinmul.connect()`.
+        method: "king" is KING-robust. "pc-relate" allows for mixed ancestry, within one cohort.
+        pcs: For PC-Relate, a number of principal components, or the components: an .eigenvec file, what
+            `kinmul.pca` returned, or an array. By default it takes those that stand out from the noise.
+        train: For PC-Relate, unrelated samples that cover all ancestries, as `keep` takes them, or True or
+            False for each. By default KING chooses them.
         unrelated: A file to which to write a set of samples with no pair above `min`, or above 0.0442.
+        prefer: Samples that this set keeps if it can, such as an earlier release's, as `keep` takes them.
+        new: Lists only the pairs with a sample of a stored cohort's latest batch.
         all_chromosomes: Counts X, Y and MT too, which are otherwise left out.
         p: The number of blocks into which the code cuts A. By default the planner chooses.
         q: The number of blocks into which the code cuts B.
         workers: The number of workers, of which any p·q suffice.
         scheme: "uncoded" and "replicated" are the baselines without a code.
         reuse: False computes afresh although the same result is stored.
+        detach: Returns the job once it is accepted, and does not wait for its `result()`.
     """
     reading = Reading(missing=missing or Reading.missing, align=align, **options)
+    preferred = read_preferred(prefer, unrelated=bool(unrelated), new=new)
+    if unrelated and detach:
+        raise Refused("bad-input", "unrelated does not go with detach; call the result's `save_unrelated`")
     if unrelated:
         check_unrelated(Path(unrelated), one_cohort=b is None)
         check_apart([Path(unrelated)], [a, *reading.list_files])
     computing = Computing(p=p, q=q, workers=workers, scheme=scheme, reuse=reuse)
-    request = request_kinship(
-        client or connect(), a, b, reading, computing, Monitor(), minimum=min, all_chromosomes=all_chromosomes
+    request = request_pairs(
+        client or connect(),
+        a,
+        b,
+        reading,
+        computing,
+        Monitor(),
+        Adjusting(method, pcs, train),
+        minimum=min,
+        all_chromosomes=all_chromosomes,
+        new=new,
     )
+    if detach:
+        return request.submit()
     pairs = request.submit().result()
     if unrelated:
-        pairs.save_unrelated(unrelated)
+        pairs.save_unrelated(unrelated, prefer=cast(Names, preferred))
     return pairs
 
 
@@ -154,7 +236,9 @@ def grm(
     a: Input,
     client: Client | None = None,
     *,
-    method: Method = "gcta",
+    method: Method | Literal["pc-relate"] = "gcta",
+    pcs: Pcs | None = None,
+    train: Training | None = None,
     sparse: None = None,
     missing: Missing | None = None,
     all_chromosomes: bool = False,
@@ -163,6 +247,7 @@ def grm(
     workers: int | None = None,
     scheme: Scheme = "polynomial",
     reuse: bool = True,
+    detach: Literal[False] = False,
     **options: Unpack[ReadingOptions],
 ) -> RelationshipMatrix: ...
 
@@ -172,7 +257,9 @@ def grm(
     a: Input,
     client: Client | None = None,
     *,
-    method: Method = "gcta",
+    method: Method | Literal["pc-relate"] = "gcta",
+    pcs: Pcs | None = None,
+    train: Training | None = None,
     sparse: float,
     missing: Missing | None = None,
     all_chromosomes: bool = False,
@@ -181,16 +268,19 @@ def grm(
     workers: int | None = None,
     scheme: Scheme = "polynomial",
     reuse: bool = True,
+    detach: Literal[False] = False,
     **options: Unpack[ReadingOptions],
 ) -> SparseRelationshipMatrix: ...
 
 
-@with_options
+@overload
 def grm(
     a: Input,
     client: Client | None = None,
     *,
-    method: Method = "gcta",
+    method: Method | Literal["pc-relate"] = "gcta",
+    pcs: Pcs | None = None,
+    train: Training | None = None,
     sparse: float | None = None,
     missing: Missing | None = None,
     all_chromosomes: bool = False,
@@ -199,8 +289,30 @@ def grm(
     workers: int | None = None,
     scheme: Scheme = "polynomial",
     reuse: bool = True,
+    detach: Literal[True],
     **options: Unpack[ReadingOptions],
-) -> RelationshipMatrix | SparseRelationshipMatrix:
+) -> Job[RelationshipMatrix | SparseRelationshipMatrix]: ...
+
+
+@with_options
+def grm(
+    a: Input,
+    client: Client | None = None,
+    *,
+    method: Method | Literal["pc-relate"] = "gcta",
+    pcs: Pcs | None = None,
+    train: Training | None = None,
+    sparse: float | None = None,
+    missing: Missing | None = None,
+    all_chromosomes: bool = False,
+    p: int | None = None,
+    q: int | None = None,
+    workers: int | None = None,
+    scheme: Scheme = "polynomial",
+    reuse: bool = True,
+    detach: bool = False,
+    **options: Unpack[ReadingOptions],
+) -> RelationshipMatrix | SparseRelationshipMatrix | Job[RelationshipMatrix | SparseRelationshipMatrix]:
     """The genomic relationship matrix over the autosomes, with the cohort's own allele frequencies.
 
     Args:
@@ -210,6 +322,11 @@ def grm(
         method: "gcta" standardises each marker by its own variance, and leaves out markers with one allele,
             as GCTA does. "plink2" counts those in the number of markers, as plink2 does.
             "vanraden" divides all by their mean variance, which gives VanRaden's first matrix.
+            "pc-relate" is twice the kinship that ancestry does not explain, and needs `sparse`.
+        pcs: For PC-Relate, a number of principal components, or the components: an .eigenvec file, what
+            `kinmul.pca` returned, or an array. By default it takes those that stand out from the noise.
+        train: For PC-Relate, unrelated samples that cover all ancestries, as `keep` takes them, or True or
+            False for each. By default KING chooses them.
         sparse: Keeps only the diagonal and the entries of at least this value.
         all_chromosomes: Counts X, Y and MT too, which are otherwise left out.
         p: The number of blocks into which the code cuts the rows. By default the planner chooses.
@@ -217,17 +334,18 @@ def grm(
         workers: The number of workers, of which any p·q suffice.
         scheme: "uncoded" and "replicated" are the baselines without a code.
         reuse: False computes afresh although the same result is stored.
+        detach: Returns the job once it is accepted, and does not wait for its `result()`.
     """
     reading = Reading(missing=missing or Reading.missing, **options)
     computing = Computing(p=p, q=q, workers=workers, scheme=scheme, reuse=reuse)
-    request = request_grm(
+    request = request_matrix(
         client or connect(),
         a,
         reading,
         computing,
         Monitor(),
-        method=method,
+        Adjusting(method, pcs, train),
         cutoff=sparse,
         all_chromosomes=all_chromosomes,
     )
-    return request.submit().result()
+    return request.submit() if detach else request.submit().result()

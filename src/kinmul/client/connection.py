@@ -5,10 +5,12 @@ import time
 import uuid
 import warnings
 from contextlib import suppress
+from functools import partial
 from typing import Literal, Self, Unpack, cast
 
 from kinmul.analyses.above import least_above
 from kinmul.arithmetic.coding.code import Basis
+from kinmul.client.cohorts.appending import append
 from kinmul.client.cohorts.cohort import Cohort
 from kinmul.client.cohorts.deriving import StoredSource, counting_s, derive
 from kinmul.client.cohorts.upload import upload
@@ -81,6 +83,37 @@ class Client:
             info = derive(self._service, source, name=name, shared=shared, progress=progress)
         else:
             info = upload(self._service, source, name=name, shared=shared, progress=progress)
+        return Cohort(self._service, info)
+
+    @with_options
+    def append(
+        self,
+        cohort: Named,
+        source: Genotypes,
+        *,
+        key: str | None = None,
+        progress: Progress | None = None,
+        missing: Missing | None = None,
+        align: bool = False,
+        autosomes: bool = False,
+        **options: Unpack[ReadingOptions],
+    ) -> Cohort:
+        """Adds samples to one of your cohorts, and returns its new version, which has its name and shares.
+
+        The earlier versions keep their IDs. Jobs on the new one reuse their results where they can.
+
+        Args:
+            cohort: A stored cohort, its ID or its name. The samples follow those of its newest version.
+            source: The new samples, in any form that `upload` takes, at the cohort's markers.
+            key: The same key appends only once, so a script that is run again adds no second batch.
+            progress: Is called with the number of input chunks sent, and their total.
+        """
+        reading = Reading(missing=missing or Reading.missing, align=align, autosomes=autosomes, **options)
+        source, warn = read_source(source, reading), partial(warnings.warn, stacklevel=4)
+        for note in mostly_not_found([source], reading):
+            warnings.warn(note, stacklevel=3)
+        reference = cohort.id if isinstance(cohort, Cohort) else cohort
+        info = append(self._service, reference, source, reading, key=key, progress=progress, note=warn)
         return Cohort(self._service, info)
 
     def submit(
@@ -350,9 +383,8 @@ class Client:
 
     def cohort(self, id_or_name: str) -> Cohort:
         """Finds one of your cohorts, or a shared one, by its ID or its name."""
-        return Cohort(
-            self._service, self._service.call(models.CohortInfo, "GET", path_of("cohorts", id_or_name))
-        )
+        info = self._service.call(models.CohortInfo, "GET", path_of("cohorts", id_or_name))
+        return Cohort(self._service, info, by_name=id_or_name != info.id)
 
     def cohorts(self) -> list[Cohort]:
         """Lists your own cohorts and the shared ones."""

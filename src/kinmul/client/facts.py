@@ -1,6 +1,6 @@
 """Describes jobs, plans, cohorts and tables for the terminal and for notebooks."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from datetime import datetime
 from html import escape
 
@@ -109,7 +109,8 @@ def of_cohort(cohort: models.CohortInfo) -> dict[str, str]:
         "size": size(cohort.size_bytes),
         "owner": cohort.user,
         "shared": _sharing(cohort),
-        "derived from": cohort.parent or "-",
+        "derived from": cohort.parent or cohort.previous_version or "-",
+        "version": str(cohort.version),
         "uploaded": moment(cohort.created_at),
     }
 
@@ -122,10 +123,10 @@ def of_result(manifest: models.Outline, shape: tuple[int, int]) -> dict[str, str
     return facts if manifest.minimum is None else facts | {"values kept": f"from {manifest.minimum:g} up"}
 
 
-def corner_html(entries: NDArray[np.int32], rows: list[str] | None, columns: list[str] | None) -> str:
+def corner_html(entries: NDArray[np.int32], rows: Sequence[str] | None, columns: Sequence[str] | None) -> str:
     """A table's first entries, with their samples' IDs or else their numbers."""
 
-    def heading(samples: list[str] | None, number: int) -> str:
+    def heading(samples: Sequence[str] | None, number: int) -> str:
         return f"<th>{escape(samples[number]) if samples else number}</th>"
 
     lines = ["<th></th>" + "".join(heading(columns, number) for number in range(entries.shape[1]))]

@@ -8,10 +8,11 @@ from typing import Generic, cast
 
 from typing_extensions import TypeVar
 
+from kinmul.analyses import storage
 from kinmul.analyses.interface import Kind
 from kinmul.client import facts
 from kinmul.client.records import JobReport
-from kinmul.client.results.components import Components, Projections
+from kinmul.client.results.components import Components, Projections, Scores
 from kinmul.client.results.grm import RelationshipMatrix, SparseRelationshipMatrix, open_matrix
 from kinmul.client.results.pairs import Pairs
 from kinmul.client.results.sparse import SparseTable
@@ -36,6 +37,10 @@ _READERS: dict[Kind, Callable[[ServiceConnection, models.Manifest], StoredResult
     "grm": open_matrix,
     "pca": Components,
     "projection": Projections,
+    "ancestry": Scores,
+    "regression": Scores,
+    "pc-relate": Pairs,
+    "pc-relate-grm": open_matrix,
 }
 
 ResultT = TypeVar(
@@ -162,6 +167,7 @@ class Job(Generic[ResultT]):
             watch: Is called with the job's state a few times a second.
         """
         deadline = time.monotonic() + (math.inf if timeout is None else timeout)
+        storage.blosc()  # while the job runs
         outcome = self._wait(deadline, watch, archived=archived, result=True)
         try:
             left_s = max(deadline - time.monotonic(), MANIFEST_S)

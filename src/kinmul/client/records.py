@@ -1,6 +1,6 @@
 """The plain dictionaries that the Python interface returns. They hold only what JSON can hold."""
 
-from typing import TypedDict
+from typing import NotRequired, TypedDict
 
 from kinmul.analyses.interface import Kind
 from kinmul.planning.plan import Scheme
@@ -30,6 +30,7 @@ class TileReport(TypedDict):
     decoded: int  # from other replies, because their own were late
     repeated: int  # multiplied a second time
     archived: int  # in the store; the other checked tiles are on the workers' disks
+    adopted: NotRequired[int]  # without a newcomer, and not computed
 
 
 class JobReport(TypedDict):
@@ -92,9 +93,14 @@ class InputRecord(TypedDict):
     markers: int
     max_square_norm: int  # the largest Σ genotype² of any sample
     missing: int  # the number of missing calls
+    earlier: NotRequired[list[list[str | int]]]  # the ID and samples of each version that it has grown from
     sources: list[str]  # the names of its files
     alignment: dict[str, int] | None  # counts of the markers and samples that were dropped or corrected
     steps: list[StepRecord]  # from its files to this cohort, in order
+    compared_digest: NotRequired[
+        str | None
+    ]  # in a lookup: its hash at the markers compared, if that is known
+    view: NotRequired[dict[str, object]]  # its parent and the digest of its choice, if it was a view
 
 
 class RoundingRecord(TypedDict):
@@ -116,6 +122,8 @@ class Provenance(TypedDict):
     computed_at: str
     transposed: bool  # the result is the transpose of what that job computed
     inputs: list[InputRecord]
+    markers_compared: int  # fewer than the inputs have, if a lookup left some of its panel's out
+    model: NotRequired[InputRecord]  # PC-Relate's model of ancestry. Its steps record each choice
     plan: dict[str, object]
     primes: list[int]
     check: dict[str, object]

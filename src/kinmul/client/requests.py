@@ -5,13 +5,14 @@ from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from dataclasses import dataclass, replace
-from typing import Generic, cast
+from typing import Any, Generic, Literal, cast
 
 from kinmul.analyses.above import least_above
 from kinmul.analyses.grm import Method
 from kinmul.client.cohorts.cohort import Cohort
 from kinmul.client.cohorts.deriving import StoredSource
 from kinmul.client.cohorts.inputs import Input, read_inputs
+from kinmul.client.cohorts.lookups import spread
 from kinmul.client.connection import Client
 from kinmul.client.job import Job, ResultT
 from kinmul.client.results.grm import RelationshipMatrix, SparseRelationshipMatrix
@@ -50,6 +51,9 @@ class Monitor:
     def uploading(self, *sources: Source) -> AbstractContextManager[Progress | None]:
         return nullcontext()
 
+    def follow(self, job: Job[Any]) -> None:
+        """May show a job that must end before the request can be made."""
+
     def note(self, text: str) -> None:
         warnings.warn(text, stacklevel=6)  # at the user's call of `multiply`, `kinship` or `grm`
 
@@ -76,6 +80,10 @@ class PreparedJob(Generic[ResultT]):
 class _Stored:
     cohorts: Sequence[Cohort]
     uploaded: Sequence[Cohort]  # without the filtered ones, which other commands may have been given too
+    new_from: Sequence[int] = ()  # each one's first sample of its latest batch, or else its end
+    is_spread: bool = (
+        False  # the markers that were left out are still in the panel, and uncalled in the other
+    )
 
 
 @contextmanager
@@ -93,7 +101,7 @@ def deleted_if_refused(uploaded: Sequence[Cohort]) -> Iterator[None]:
 def request_table(
     client: Client, a: Input, b: Input | None, reading: Reading, computing: Computing, monitor: Monitor
 ) -> PreparedJob[Table]:
-    return _request(client, _store(client, a, b, reading, monitor), reading, computing)
+    return _request(client, _store(client, a, b, reading, monitor, "products"), reading, computing)
 
 
 def request_above(
@@ -106,7 +114,7 @@ def request_above(
     *,
     threshold: float,
 ) -> PreparedJob[SparseTable]:
-    minimum, cohorts = least_above(threshold), _store(client, a, b, reading, monitor)
+    minimum, cohorts = least_above(threshold), _store(client, a, b, reading, monitor, "products")
     return _request(client, cohorts, reading, computing, reducer="above", minimum=minimum)
 
 
@@ -120,8 +128,20 @@ def request_kinship(
     *,
     minimum: float | None,
     all_chromosomes: bool,
+    new: bool = False,
 ) -> PreparedJob[Pairs]:
-    cohorts = _store(client, a, b, replace(reading, autosomes_if_known=not all_chromosomes), monitor)
+    if new:
+        a, b = resolve(client, a), None if b is None else resolve(client, b)
+        if not any(isinstance(side, Cohort) and side.info.new_from for side in (a, b)):
+            raise Refused(
+                "bad-input", "--new needs a stored cohort that has grown; see `kinmul cohorts append`"
+            )
+    autosomal = replace(reading, autosomes_if_known=not all_chromosomes)
+    cohorts = _store(client, a, b, autosomal, monitor, "kinship")
+    new_from = {cohort.id: first for cohort, first in zip(cohorts.cohorts, cohorts.new_from, strict=True)}
+    if new and all(new_from[cohort.id] == cohort.shape[0] for cohort in cohorts.cohorts):
+        with deleted_if_refused(cohorts.uploaded):
+            raise Refused("bad-input", "the filters leave no sample of the latest batch, so no pair is new")
     return _request(
         client,
         cohorts,
@@ -129,7 +149,8 @@ def request_kinship(
         computing,
         reducer="kinship",
         minimum=minimum,
-        all_chromosomes=all_chromosomes,
+        all_chromosomes=all_chromosomes or cohorts.is_spread,
+        new_from=list(new_from.values()) if new else None,
     )
 
 
@@ -153,36 +174,55 @@ def request_grm(
 def _request(
     client: Client, stored: _Stored, reading: Reading, computing: Computing, **fields: object
 ) -> PreparedJob[ResultT]:
-    fields |= vars(computing) | {"missing": reading.missing}
+    fields |= vars(computing) | {"missing": "pairwise" if stored.is_spread else reading.missing}
     ids = {side: cohort.id for side, cohort in zip("ab", stored.cohorts, strict=False)}
     with deleted_if_refused(stored.uploaded):
         return PreparedJob(client, validated(models.Submission, **ids, **fields), stored.uploaded)
 
 
-def _store(client: Client, a: Input, b: Input | None, reading: Reading, monitor: Monitor) -> _Stored:
+def _store(
+    client: Client,
+    a: Input,
+    b: Input | None,
+    reading: Reading,
+    monitor: Monitor,
+    pairs: Literal["products", "kinship"] | None = None,
+) -> _Stored:
+    """`pairs` says what is wanted of the two, if that allows a lookup to leave its panel as it is."""
     client.me()  # a wrong address or token should show before the files are read
     a, b = resolve(client, a), None if b is None else resolve(client, b)
     given = [a] if b is None else [a, b]
     sides: Sequence[Cohort | Source] = [side for side in given if isinstance(side, Cohort)]
+    lookup, new_from = None, list(map(_first_newcomer, sides))
     if len(sides) < len(given) or reading.filters:  # or else no labels need be fetched
         with monitor.reading():
             sources = read_inputs(a, b, reading)
         for note in mostly_not_found(sources, reading):
             monitor.note(note)
-        sides = [_unchanged(client, source) or source for source in sources]
+        lookup = spread(sources, either_allele=pairs == "kinship") if pairs else None
+        new_from = list(map(_first_newcomer, sources))
+        sides = [_unchanged(client, source) or source for source in lookup or sources]
     uploaded: list[Cohort] = []
     with deleted_if_refused(uploaded):
         new = iter(
             _upload(client, [side for side in sides if not isinstance(side, Cohort)], monitor, uploaded)
         )
     cohorts = [side if isinstance(side, Cohort) else next(new) for side in sides]
-    if cohorts[0].info.has_marker_labels != cohorts[-1].info.has_marker_labels:
+    if cohorts[0].info.has_marker_labels != cohorts[-1].info.has_marker_labels and not lookup:
         labelled, bare = ("A", "B") if cohorts[0].info.has_marker_labels else ("B", "A")
         monitor.note(
             f"{labelled} has marker labels and {bare} has none, so their columns are paired by position. "
             "Nothing checks that they are the same markers, or that they count the same alleles."
         )
-    return _Stored(cohorts, uploaded)
+    return _Stored(cohorts, uploaded, new_from, bool(lookup))
+
+
+def _first_newcomer(side: Cohort | Source) -> int:
+    if isinstance(side, Cohort):
+        return side.info.new_from or side.info.samples
+    if isinstance(side, StoredSource) and side.parent.new_from:
+        return int(side.rows.searchsorted(side.parent.new_from))
+    return side.samples
 
 
 def _unchanged(client: Client, source: Source) -> Cohort | None:

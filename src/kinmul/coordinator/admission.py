@@ -2,6 +2,7 @@
 
 import logging
 import math
+import operator
 import time
 from bisect import bisect
 from dataclasses import dataclass, replace
@@ -13,10 +14,12 @@ import numpy as np
 import kinmul
 from kinmul.analyses import terms
 from kinmul.analyses.centring import Centring
-from kinmul.analyses.kinds import BY_KIND, AnyReducer
+from kinmul.analyses.kinds import BY_KIND, WITH_NUMBERS, AnyReducer
+from kinmul.analyses.pc_relate import PcRelate
 from kinmul.analyses.steps.interface import Analysis
-from kinmul.coordinator import steps
+from kinmul.coordinator import relating, steps
 from kinmul.coordinator.cohorts import labels
+from kinmul.coordinator.earlier import content_hash, plan_around
 from kinmul.coordinator.reports import plan_info
 from kinmul.coordinator.service import Service, not_found
 from kinmul.data.chunks import compress, digest
@@ -24,6 +27,7 @@ from kinmul.errors import Refused, Unavailable
 from kinmul.integrity import bucket
 from kinmul.ledger.records.cohorts import CohortRecord
 from kinmul.ledger.records.jobs import JobRecord, JobRequest, StoredTable, Work, key_spent, too_many
+from kinmul.planning import growth
 from kinmul.planning.census import Census
 from kinmul.planning.costs import Forecast, predict, tile_count
 from kinmul.planning.plan import CohortFacts, Plan, Request
@@ -53,17 +57,29 @@ class ResolvedSubmission:
 
     @cached_property
     def reducer(self) -> AnyReducer:
+        if self.asked.new_from and self.asked.reducer != "kinship":
+            raise Refused("bad-input", "only KING's kinship can be limited to the new pairs")
+        if part := relating.reducer_for(self.asked, self.a.facts, self.b.facts):
+            return part
         if analysis := steps.analysis_for(self.asked, self.a.facts, self.b.facts):
             return analysis
         one_cohort = self.a.facts.id == self.b.facts.id
         reducer = BY_KIND[self.asked.reducer].asked(self.asked.minimum, one_cohort=one_cohort)
+        if new_from := self.asked.new_from:
+            sizes = [self.a.facts.samples, self.b.facts.samples][: 1 if one_cohort else 2]
+            if len(new_from) != len(sizes) or new_from == sizes or any(map(operator.gt, new_from, sizes)):
+                raise Refused(
+                    "bad-input",
+                    f"new_from needs a number for each cohort, up to {sizes}, and must leave a new sample",
+                )
+            reducer = msgspec.structs.replace(reducer, new_from=(new_from[0], new_from[-1]))
         return reducer.with_method(self.asked.method) if self.asked.method else reducer
 
     @cached_property
     def contents(self) -> list[str]:
         """What names this table, and then its transpose."""
         sides = self.a.facts.digest, self.b.facts.digest
-        return [_digest_of(*sides, self.reducer), _digest_of(*reversed(sides), self.reducer)]
+        return [content_hash(*sides, self.reducer), content_hash(*sides[::-1], self.reducer)]
 
     @cached_property
     def job_request(self) -> JobRequest:
@@ -84,7 +100,8 @@ class ResolvedSubmission:
         code = self.asked.model_dump(include={"scheme", "p", "q", "workers", "basis", "prime_bits"})
         split_both = split_both or self.asked.split_both
         reducer = self._as_planned(self.reducer)
-        return Request(a=self.a.facts, b=self.b.facts, reducer=reducer, split_both=split_both, **code)
+        b = self.a if isinstance(reducer, PcRelate) else self.b  # whose second cohort is its model
+        return Request(a=self.a.facts, b=b.facts, reducer=reducer, split_both=split_both, **code)
 
     def reusable(self, stored: list[StoredTable]) -> StoredTable | None:
         """A stored table that was computed with whatever the submission says about its code."""
@@ -95,7 +112,7 @@ class ResolvedSubmission:
         fitting = [table for table in fitting if table.plan.reducer == self._as_planned(self.reducer)]
         if self.asked.split_both:
             fitting = [table for table in fitting if min(table.plan.p, table.plan.q) >= 2]
-        if isinstance(self.reducer, Analysis):  # its answer has no transpose
+        if isinstance(self.reducer, Analysis | PcRelate) or self.asked.new_from:  # it has no transpose
             fitting = [table for table in fitting if table.content == self.contents[0]]
         return min(fitting, key=lambda table: table.content != self.contents[0], default=None)
 
@@ -143,7 +160,7 @@ async def dry_run(service: Service, user: str, asked: models.Submission) -> mode
         plan, cost = stored.plan, Forecast(0, 0, 0, stored.table_bytes, 0)
     else:
         request, _ = await _request(service, resolved)
-        plan, cost = await _planned(service, request, service.runner.census())
+        (plan, cost), _ = await _plan_what_is_new(service, resolved, request, service.runner.census())
     return models.DryRun(
         plan=plan_info(plan, service.runner.bearable_losses),
         shape=(resolved.a.facts.samples, resolved.b.facts.samples),
@@ -174,14 +191,18 @@ async def _admit(service: Service, resolved: ResolvedSubmission) -> JobRecord:
         raise too_many(len(before.unfinished))
     request, counts = await _request(service, resolved)
     pool = service.runner.census()
-    plan, cost = await _planned(service, request, pool)
+    (plan, cost), adopted_bytes = await _plan_what_is_new(service, resolved, request, pool)
+    if isinstance(plan.reducer, PcRelate):
+        plan = msgspec.structs.replace(plan, model=resolved.b.facts)
+    if plan.protocol:
+        await _require_upgraded(service, pool, plan.protocol)
     if plan.marker_counts:
         await _store_counts(service, keys.cohort_chunk(plan.a.id, plan.marker_counts), counts)
     rate = pool.rate
     work = Work(
         plan=plan,
         effort=cost.effort,
-        table_bytes=room_for(plan),
+        table_bytes=max(room_for(plan), adopted_bytes),
         size_class=bisect(SIZE_CLASSES_S, cost.effort / rate),
         forecast_s=cost.cold_seconds,
         bearable_losses=service.runner.bearable_losses,
@@ -200,6 +221,17 @@ async def _admit(service: Service, resolved: ResolvedSubmission) -> JobRecord:
     service.plans.accepted()
     log.info("accepted: p=%d q=%d on %d workers", plan.p, plan.q, plan.workers, extra={"job": job.id})
     return job
+
+
+async def _require_upgraded(service: Service, pool: Census, protocol: int) -> None:
+    live = {worker.name for worker in pool.live}
+    old = [each.name for each in await service.ledger.members.all() if each.protocol < protocol]
+    if old := sorted(live.intersection(old)):
+        raise Refused(
+            "too-few-workers",
+            f"{len(old):,} workers, such as {old[0]}, run a version of kinmul that does not know this kind "
+            "of job; submit it again once they are upgraded",
+        )
 
 
 async def _store_counts(service: Service, key: str, counts: bytes) -> None:
@@ -252,6 +284,18 @@ def room_for(plan: Plan) -> int:
     return max(1, size)
 
 
+async def _plan_what_is_new(
+    service: Service, resolved: ResolvedSubmission, request: Request, pool: Census
+) -> tuple[tuple[Plan, Forecast], int]:
+    """Also the bytes of the earlier result whose tiles the job is to adopt, if there is one."""
+    fresh = await _planned(service, request, pool)
+    if resolved.asked.new_from:
+        return await service.aside(growth.for_new_pairs, fresh[0], pool.capacity), 0
+    if not resolved.asked.reuse:
+        return fresh, 0
+    return await plan_around(service, resolved.user, (resolved.a, resolved.b), resolved.reducer, fresh)
+
+
 async def _planned(service: Service, request: Request, pool: Census) -> tuple[Plan, Forecast]:
     if service.config.policy.one_task_in_a_crowd:
         request = service.plans.as_of_now(request)
@@ -273,7 +317,7 @@ async def _resolve(service: Service, user: str, asked: models.Submission) -> Res
     for reference in references:
         if reference not in found:
             raise not_found("cohort", reference)
-        is_numbers = asked.reducer == "projection" and reference != asked.a  # whose digits use all four codes
+        is_numbers = asked.reducer in WITH_NUMBERS and reference != asked.a  # whose digits use all codes
         if asked.missing == "refuse" and not is_numbers:
             _refuse_missing(reference, found[reference].facts)
     resolved = ResolvedSubmission(user, asked, found[references[0]], found[references[1]])
@@ -299,7 +343,7 @@ async def _refuse_sex_chromosomes(service: Service, user: str, cohort: CohortRec
     if (packed := await service.ledger.cohorts.labels(user, cohort.facts.id)) is None:
         raise not_found("cohort", cohort.facts.id)
     size = labels.json_bytes(packed.marker_labels, packed.sample_labels)
-    if count := await service.offload.run(user, size, labels.not_autosomal, packed):
+    if count := await service.offload.run(user, size, labels.not_autosomal, packed, user):
         raise Refused(
             "bad-input",
             f"cohort {cohort.name or cohort.facts.id!r} has {count:,} markers on X, Y or MT, which bias "

@@ -15,6 +15,7 @@ from kinmul.coordinator import maintenance
 from kinmul.coordinator.api import app, completion
 from kinmul.coordinator.api.gate import SERVING
 from kinmul.coordinator.api.parsing import BoundedProtocol
+from kinmul.coordinator.jobs.pulse import Pulse
 from kinmul.coordinator.jobs.watchdog import noted_crash
 from kinmul.coordinator.results.examiner import Examiner
 from kinmul.coordinator.results.gateways import Gateways
@@ -63,7 +64,8 @@ async def serve(config: Config, node: Node, node_start: str, folder: Path, direc
     witnesses = [each.name for each in config.nodes_of("coordinator")]
     memory = Memory(ledger.marks, directory, history.outside(config, node, directory, FILE))
     witness = Witness(ledger.marks, store, memory, node.name, witnesses)
-    gateways = Gateways(config, node, node_start, ledger.segments)
+    pulse = Pulse(config, node.name)
+    gateways = Gateways(config, node, node_start, ledger.segments, lambda name: name in pulse.silent_s)
     reader = Reader(config, ledger.segments, store)
     service = Service(config, node.name, ledger, store, runner, Examiner(store), witness, gateways, reader)
     try:
@@ -82,7 +84,11 @@ async def serve(config: Config, node: Node, node_start: str, folder: Path, direc
                     await runner.report(crash)
                 service.migrated.set()
                 service.offload.prepare(MIB, completion.read)  # or the first upload would wait a second
+                tasks.create_task(runner.deputies.run(node, folder))
                 tasks.create_task(runner.run())
+                if len(witnesses) > 1:
+                    tasks.create_task(pulse.run())
+                    tasks.create_task(runner.relieve_the_silent(pulse))
                 for task in (
                     maintenance.relay_endings,
                     maintenance.claim_bucket,

@@ -10,7 +10,7 @@ import logging
 from kinmul.config import MIB
 from kinmul.coordinator.results.backlog import BATCH_BYTES
 from kinmul.coordinator.service import Service
-from kinmul.data.chunks import read_index
+from kinmul.data.chunks import chunk_rows, read_index
 from kinmul.errors import Corrupt, KinmulError, Unavailable
 from kinmul.integrity import bucket, witness
 from kinmul.ledger import Ledger
@@ -38,7 +38,7 @@ log = logging.getLogger(__name__)
 
 
 async def relay_endings(service: Service) -> float:
-    async for job_id, state in service.ledger.jobs.endings():
+    async for job_id, state in service.ledger.jobs.endings(service.runner.endings.announce_all):
         service.runner.endings.announce(job_id)
         if state != "archived":
             service.metrics.endings.labels(state).inc()
@@ -162,13 +162,17 @@ async def scrub(service: Service) -> float:
 async def scrub_cohorts(service: Service) -> float:
     """Nothing can mend a cohort. But damage should be known while a file or a backup still has it."""
     ledger, store, every_s = service.ledger, service.store, service.config.policy.scrub_every_s
-    if not (cohort := await ledger.cohorts.next_to_scrub(every_s) if every_s else None):
+    if not (due := await ledger.cohorts.next_to_scrub(every_s) if every_s else None):
         return SCRUB_IDLE_S
-    damage = None
+    (cohort, sound_samples), damage = due, None
     try:
         index = await store.get_chunk(cohort_chunk(cohort.id, cohort.digest), cohort.digest)
-        for digest in dict.fromkeys(read_index(index.packed)):
-            chunk = await store.get_chunk(cohort_chunk(cohort.id, digest), digest)
+        unread = enumerate(
+            read_index(index.packed, sound_samples), sound_samples // chunk_rows(cohort.markers)
+        )
+        stored = dict.fromkeys((cohort.stored_under(number), each) for number, each in unread)
+        for version, digest in [(cohort.id, cohort.view.choice)] if cohort.view else stored:
+            chunk = await store.get_chunk(cohort_chunk(version, digest), digest)
             await asyncio.sleep(len(chunk.packed) / SCRUB_BYTES_PER_S)
     except GivenUp as error:
         log.warning("the cohort %s could not be checked: %s", cohort.id, error)
@@ -227,8 +231,9 @@ async def _reopen_the_unlisted(service: Service, table_id: str) -> None:
     segments = await service.ledger.tables.segments(table_id)  # first, so that all were stored before
     archived = [each for each in segments if each.good and each.is_archived]
     async with asyncio.timeout(LISTING_S):
-        held = set(await service.store.keys(table_tile(table_id, "")))
-        if unlisted := [each.tile for each in archived if table_tile(table_id, each.object) not in held]:
+        prefixes = {table_tile(each.place[0], "") for each in archived}
+        held = {key for prefix in prefixes for key in await service.store.keys(prefix)}
+        if unlisted := [each.tile for each in archived if table_tile(*each.place) not in held]:
             await bucket.require_own(service.ledger, service.store)  # an old disk may have given the listing
     if unlisted:
         await service.ledger.tables.reopen_archived(table_id, unlisted)

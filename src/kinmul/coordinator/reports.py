@@ -93,7 +93,11 @@ def _tile_counts(job: JobRecord) -> models.TileCounts:
     committed = {"done": job.tiles_total, "running": job.tiles_committed}.get(job.state)
     archived = committed - job.tiles_unarchived if committed else 0
     return models.TileCounts(
-        total=job.tiles_total, decoded=job.tiles_decoded, repeated=job.tiles_repeated, archived=archived
+        total=job.tiles_total,
+        decoded=job.tiles_decoded,
+        repeated=job.tiles_repeated,
+        archived=archived,
+        adopted=job.tiles_adopted,
     )
 
 

@@ -4,10 +4,8 @@ import asyncio
 import contextlib
 import logging
 import time
-import traceback
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Iterable
 from functools import partial
-from pathlib import Path
 
 from msgspec.structs import replace
 
@@ -15,9 +13,14 @@ from kinmul.analyses.steps.interface import Analysis
 from kinmul.config import Config
 from kinmul.coordinator.cohorts.confirming import Confirmer
 from kinmul.coordinator.cohorts.deriving import Deriver
+from kinmul.coordinator.jobs import adopting
+from kinmul.coordinator.jobs.deputies import DelegatedJob, Deputies, Offer
 from kinmul.coordinator.jobs.endings import Endings
+from kinmul.coordinator.jobs.link import describe
 from kinmul.coordinator.jobs.owned import OwnedJob
+from kinmul.coordinator.jobs.pulse import Pulse
 from kinmul.coordinator.jobs.stepped import SteppedJob
+from kinmul.coordinator.jobs.tending import Tender, repeat
 from kinmul.coordinator.jobs.watchdog import Crash, Watchdog
 from kinmul.coordinator.results.archiver import Archiver
 from kinmul.coordinator.results.readers import Readers
@@ -27,13 +30,11 @@ from kinmul.errors import Unavailable
 from kinmul.gateway.packing import OwnGateway
 from kinmul.integrity import bucket
 from kinmul.ledger import Ledger
-from kinmul.ledger.records.ownership import Claim
-from kinmul.ledger.records.segments import job_of
-from kinmul.planning import costs
+from kinmul.ledger.records.ownership import Claim, Fenced
 from kinmul.planning.census import Census
 from kinmul.planning.memory import LARGEST_SEGMENT
 from kinmul.planning.pool import WorkerView
-from kinmul.pool.sessions import TICK_S, Pool, WorkerSession
+from kinmul.pool.sessions import TICK_S, Pool
 from kinmul.protocol.members import Member
 from kinmul.store.client import Store
 
@@ -46,12 +47,9 @@ NOTICE_S = 3.0
 CUT_OFF_S = 5.0  # without workers, after which an owner lets its leases lapse
 RENEW_EVERY_S = 1.0
 CLAIM_EVERY_S = 0.5
-LEFTOVERS_EVERY_S = 1.0
-ARCHIVED_EVERY_S = 10.0
 SIZE_CLASSES = 3  # small, medium and large, as `admission.SIZE_CLASSES_S` divides them
-MANY_TILES = 20_000  # setting up a job of so many holds the event loop for about 50 ms
 
-Job = OwnedJob | SteppedJob
+Job = OwnedJob | SteppedJob | DelegatedJob
 
 
 class Runner:
@@ -79,27 +77,36 @@ class Runner:
         self.deriver = Deriver(self._pool, engine, ledger.members)
         self.archiver = Archiver(config, ledger, store, self._pool, engine, gateway, self.wake, name)
         self.readers = Readers(config)
+        self.deputies = Deputies(config, Offer(ledger, self._confirm_loss, self.report))
         self._owned: dict[str, tuple[Job, asyncio.Task[None]]] = {}
-        self._started: set[Job] = set()
+        self._tender = Tender(self._pool)
         self._lapsed_since: dict[str, float] = {}  # by job
         self._overdue: set[str] = set()  # the jobs that may be taken over
         self._had_workers_at = time.monotonic()
-        self._large_start = asyncio.Lock()
         self._woken = asyncio.Event()
         self._knows_members = False
         self._ready = False
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
-            group.create_task(_repeat(self._follow_engine, lambda: 0))
-            group.create_task(_repeat(self._record_members, lambda: 0.25 + len(self._pool.sessions) / 400))
-            group.create_task(_repeat(self._renew, lambda: RENEW_EVERY_S))
-            group.create_task(_repeat(self._watch_leases, lambda: CLAIM_EVERY_S))
-            group.create_task(_repeat(self._claim, lambda: 0))
-            group.create_task(_repeat(self._tick, lambda: TICK_S))
-            group.create_task(_repeat(self._release_leftovers, lambda: LEFTOVERS_EVERY_S))
-            group.create_task(_repeat(self._release_archived, lambda: ARCHIVED_EVERY_S))
+            group.create_task(repeat(self._follow_engine, lambda: 0))
+            group.create_task(repeat(self._record_members, lambda: 0.25 + len(self._pool.sessions) / 400))
+            group.create_task(repeat(self._renew, lambda: RENEW_EVERY_S))
+            group.create_task(repeat(self._watch_leases, lambda: CLAIM_EVERY_S))
+            group.create_task(repeat(self._claim, lambda: 0))
+            group.create_task(self._tender.run())
             group.create_task(self._archive())
+
+    async def relieve_the_silent(self, pulse: Pulse) -> None:
+        """Takes a silent coordinator's young jobs before their leases end, and those that it left queued."""
+
+        async def relieve() -> None:
+            silent_s = await pulse.silence()
+            if self._has_workers and any(each < LEASE_S + NOTICE_S for each in silent_s.values()):
+                await self._ledger.pulses.end_leases(silent_s)
+                self.wake()
+
+        await repeat(relieve, lambda: 0)
 
     @property
     def ready(self) -> bool:
@@ -186,13 +193,10 @@ class Runner:
     def _update_pool(self) -> None:
         if self._engine.ready and self._recorded is not None:
             running = {member.machine for member in self._engine.members.values()}  # even if just forgotten
-            self._pool.set_members(self.with_running(self._recorded.values()), self._machines | running)
+            listed = self.with_running(self._recorded.values()), self._machines | running
+            self._pool.set_members(*listed)
+            self.deputies.see_pool(*listed)
             self._knows_members = True
-
-    async def _tick(self) -> None:
-        self._pool.tick()
-        for job in list(self._started):
-            job.tick()
 
     @property
     def _has_workers(self) -> bool:
@@ -220,21 +224,6 @@ class Runner:
         self._overdue = {job for job in owners if owners[job] == self._name or now - since[job] >= NOTICE_S}
         if self._overdue - self._owned.keys():
             self.wake()
-
-    async def _release_leftovers(self) -> None:
-        """A worker reports them until it has been told, so a release that is lost is sent again."""
-        found: dict[Job, list[WorkerSession]] = {}
-        for session in self._pool.sessions.values():
-            for holding in session.holdings if session.answering else ():
-                owned = self._owned.get(job_of(holding.job))
-                if owned and holding.epoch < owned[0].claim.epoch:
-                    found.setdefault(owned[0], []).append(session)
-        for job, sessions in found.items():
-            await job.release_leftovers(sessions)
-
-    async def _release_archived(self) -> None:
-        for job, _ in list(self._owned.values()):
-            await job.release_archived()
 
     async def _claim(self) -> None:
         with contextlib.suppress(TimeoutError):
@@ -273,6 +262,9 @@ class Runner:
     def _job_for(self, claim: Claim) -> Job:
         if isinstance(claim.plan.reducer, Analysis):
             return SteppedJob(claim, self._pool, self._ledger, self._engine, self._confirm_loss)
+        delegated = (job for job, _ in self._owned.values() if isinstance(job, DelegatedJob))
+        if link := self.deputies.choose(claim.plan.slots, delegated, self._pool.live_count):
+            return DelegatedJob(claim, link, self._segment_bytes)
         return OwnedJob(
             claim, self._pool, self._ledger, self.watchdog, self._confirm_loss, self._segment_bytes
         )
@@ -282,44 +274,20 @@ class Runner:
             "running at epoch %d, %d tiles done", claim.epoch, len(claim.done), extra={"job": claim.job_id}
         )
         try:
-            if costs.tile_count(claim.plan) > MANY_TILES:
-                await self._start_in_turn(job)
-            self._started.add(job)
-            await job.run()
+            if claim.plan.old_tiles:
+                job.claim = await adopting.adopt(self._ledger, claim, self.archiver.hurry)
+            await (job.run() if isinstance(job, SteppedJob | DelegatedJob) else self._tender.see_through(job))
+        except Fenced:
+            log.info("the job is no longer ours", extra={"job": claim.job_id})
         except bucket.NotLost as error:
             log.warning("the job is tried again, since %s", error, extra={"job": claim.job_id})
             await self.report(Crash(claim.job_id, claim.epoch, str(error)))
         except Exception as error:
             log.exception("the job's owner failed", extra={"job": claim.job_id})
-            await self.report(Crash(claim.job_id, claim.epoch, _describe(error)))
-        finally:
-            self._started.discard(job)
-
-    async def _start_in_turn(self, job: Job) -> None:
-        """Large jobs that were claimed together are set up one by one, with time for all else in between."""
-        await self._large_start.acquire()
-        began = time.thread_time()
-        job.tick()
-        asyncio.get_running_loop().call_later(2 * (time.thread_time() - began), self._large_start.release)
+            await self.report(Crash(claim.job_id, claim.epoch, describe(error)))
 
     def _disown(self, job: Job, task: asyncio.Task[None]) -> None:
         if self._owned.get(job.claim.job_id) == (job, task):
             del self._owned[job.claim.job_id]
         self.endings.announce(job.claim.job_id)
         self.wake()
-
-
-def _describe(error: Exception) -> str:
-    place = traceback.extract_tb(error.__traceback__)[-1]
-    said = traceback.format_exception_only(error)[0].strip()[:300]
-    return f"it raised {said} ({Path(place.filename).name}, line {place.lineno})"
-
-
-async def _repeat(step: Callable[[], Awaitable[None]], pause_s: Callable[[], float]) -> None:
-    while True:
-        try:
-            await step()
-        except Unavailable as error:
-            log.warning("%s", error)
-            await asyncio.sleep(0.2)
-        await asyncio.sleep(pause_s())

@@ -129,5 +129,13 @@ def cohort_digest(samples: int, markers: int, digests: Sequence[str]) -> str:
     return digest(write_index(samples, markers, digests))
 
 
-def read_index(index: bytes | bytearray | memoryview) -> list[str]:
-    return [index[at : at + 32].hex() for at in range(_HEADER.size, len(index), 32)]
+def read_index(index: bytes | bytearray | memoryview, first_sample: int = 0) -> list[str]:
+    """The digests of the chunks, from the one that has this sample on."""
+    skipped = first_sample and first_sample // chunk_rows(_HEADER.unpack_from(index)[2])
+    return [index[at : at + 32].hex() for at in range(_HEADER.size + 32 * skipped, len(index), 32)]
+
+
+def begin_alike(index: Bytes, other: Bytes, count: int) -> bool:
+    """Whether two indexes begin with so many equal chunks."""
+    listed = slice(_HEADER.size, _HEADER.size + 32 * count)
+    return bytes(index[listed]) == bytes(other[listed])

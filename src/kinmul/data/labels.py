@@ -3,10 +3,11 @@
 import re
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
-from functools import partial
+from functools import cache, partial
 from itertools import chain
 from typing import NamedTuple
 
+from kinmul.data.id_blocks import take
 from kinmul.errors import Refused
 
 UNKNOWN_ALLELE = "."
@@ -63,15 +64,24 @@ class Marker(NamedTuple):
 class SourceLabels:
     """The labels that a source has. A field is None if the format does not record it."""
 
-    samples: list[str] | None = None
-    families: list[str] | None = None
+    samples: Sequence[str] | None = None  # a list, or those of a stored cohort that has them in blocks
+    families: Sequence[str] | None = None
     markers: list[Marker] | None = None
     pedigree: str | None = None  # a letter for each sample, unless all would be U
 
+    def iid(self, row: int) -> str:
+        """A sample without an ID goes by its row."""
+        return self.samples[row] if self.samples else str(row)
+
     def of_samples(self, rows: Sequence[int]) -> "SourceLabels":
-        samples, families = (ids and [ids[row] for row in rows] for ids in (self.samples, self.families))
+        samples, families = (ids and take(ids, rows) for ids in (self.samples, self.families))
         pedigree = self.pedigree and pedigree_of(map(self.pedigree.__getitem__, rows))
         return SourceLabels(samples, families, self.markers, pedigree)
+
+
+# Samples that were spread over a panel's markers (`client/cohorts/lookups.py`) list the panel's steps after
+# their own, with this prefix. The last step has the panel's counts, and two hashes: theirs before, and its.
+OF_PANEL, SPREAD = "panel's ", "spread"
 
 
 class Step(NamedTuple):
@@ -127,7 +137,7 @@ def marker_differences(
     a: Iterable[Marker] | None, b: Iterable[Marker] | None, limit: int = 3, *, autosomes: int | None = None
 ) -> str | None:
     """Why two equally long lists of markers cannot be multiplied as they are, or None if they can."""
-    if a is None or b is None:
+    if a is None or b is None or a == b:
         return None
     pairs = enumerate(zip(a, b, strict=True))
     differing = [(number, x, y) for number, (x, y) in pairs if x != y and not _same(x, y, autosomes)]
@@ -231,7 +241,7 @@ def spelling(markers: Iterable[Marker], autosomes: int | None) -> Callable[[str]
 
 def places(*sides: Sequence[Marker], autosomes: int | None) -> list[list[tuple[str, int | str]]]:
     """The normalised chromosome and the position of each cohort's markers."""
-    name = naming(sides, autosomes)
+    name = cache(naming(sides, autosomes))
     return [[(name(marker.chromosome), marker.position or marker.name) for marker in side] for side in sides]
 
 

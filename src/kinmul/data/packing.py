@@ -9,6 +9,7 @@ from kinmul.data.native import library
 
 MISSING = 3
 ZEROS = -1  # in place of a marker's number: a marker at which every sample has no copy
+UNCALLED = -2  # and one at which no sample has a call
 LOW_BITS = 0x55
 _BLOCK_BYTES = 1 << 21  # that numpy turns at a time. With less, threads mostly wait for each other
 _SUMMED_ROWS = 255  # the most whose count fits a byte
@@ -80,16 +81,6 @@ def count_by_marker(packed: Packed, columns: int) -> NDArray[np.int64]:
                 sums[:, place] += ((threes >> 2 * place) & 3).sum(axis=0, dtype=np.uint8)
     odd, large, missing = set_bits.reshape(3, -1)[:, :columns]
     return np.stack([rows - odd - large + missing, odd - missing, large - missing, missing], axis=1)
-
-
-def take_markers(
-    packed: Packed, columns: int, chosen: NDArray[np.int64], swapped: NDArray[np.int64]
-) -> Packed:
-    """The chosen columns in their order. Those at the places `swapped` count their other allele."""
-    by_marker = transpose(packed, columns).take(chosen, axis=0)
-    by_marker[chosen == ZEROS] = 0
-    by_marker[swapped] = count_other_allele(by_marker[swapped])
-    return transpose(by_marker, len(packed))
 
 
 def transpose(packed: Packed, columns: int, out: Packed | None = None) -> Packed:

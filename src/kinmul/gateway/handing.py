@@ -17,7 +17,7 @@ from kinmul.ledger.records.members import Members
 from kinmul.net import http, tls
 from kinmul.net.policy import Attempt, Declined, Policy
 from kinmul.pool.spreading import Homes
-from kinmul.protocol.tasks import PROTOCOL, Address, Confirm
+from kinmul.protocol.tasks import PROTOCOL, Confirm
 
 CANDIDATES = 16  # workers, in the order of the chunk's homes
 LATE_S = 0.1  # the least wait before the next is asked too
@@ -64,7 +64,7 @@ class Keepers:
             if time.monotonic() < self._listed_until:
                 return
             pool = [each for each in await self._members.all() if each.protocol == PROTOCOL]
-            self._homes = Homes([Address(each.name, each.host, each.port) for each in pool])
+            self._homes = Homes([each.address for each in pool])
             elsewhere = [each for each in pool if each.machine != self._machine] or pool
             self._counters = {
                 each.name for each in elsewhere if each.quarantined is None and not each.draining

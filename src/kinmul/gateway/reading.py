@@ -93,7 +93,7 @@ class Reader:
 
     async def _from_store(self, wanted: Sequence[Wanted]) -> list[Outcome]:
         """`wanted` are in the order of one object."""
-        key = keys.table_tile(wanted[0].segment.table_id, wanted[0].segment.object)
+        key = keys.table_tile(*wanted[0].segment.place)
         starts = [each.segment.start + each.part.start for each in wanted]
         data = await self._store.get_range(key, first := starts[0], starts[-1] + wanted[-1].part.size)
         found = await _checked(data, [start - first for start in starts], wanted)
@@ -127,10 +127,10 @@ def _requests(wanted: Sequence[Wanted]) -> list[list[int]]:
     for at, each in enumerate(wanted):
         if each.part.size:
             segment = each.segment
-            by_source[segment.object if segment.is_archived else frozenset(segment.holders)].append(at)
+            by_source[segment.place if segment.is_archived else frozenset(segment.holders)].append(at)
     requests = []
     for source, places in by_source.items():
-        if isinstance(source, str):
+        if isinstance(source, tuple):
             requests += _near_each_other(wanted, places)
         else:
             requests += [

@@ -14,10 +14,11 @@ from kinmul.errors import Refused, Unavailable
 from kinmul.gateway.batches import Batches
 from kinmul.gateway.handing import Keepers
 from kinmul.ledger.database import Database
+from kinmul.ledger.fairness import RESERVED, FairSlots, on_behalf_of
 from kinmul.ledger.records.members import Members
 from kinmul.ledger.records.upload_chunks import CountedChunk, Upload, UploadChunks
 from kinmul.protocol.tasks import Confirm
-from kinmul.store.input_chunks import ChunkWriter
+from kinmul.store.input_chunks import AT_ONCE, ChunkWriter
 
 
 class _Examined(NamedTuple):
@@ -31,6 +32,7 @@ class Intake:
         self._ledger = UploadChunks(database, config)
         self._writer, self._keepers = ChunkWriter(config), Keepers(config, node, Members(database))
         self._reservations, self._counts = Batches(self._reserve), Batches(self._ledger.record)
+        self._turns = FairSlots(AT_ONCE + RESERVED)  # so that a small upload passes another user's large one
 
     async def take(self, upload: Upload, number: int, body: chunks.Bytes, claimed: str | None) -> None:
         """Returns once the store has the chunk. `claimed` is its digest, if the uploader has given one."""
@@ -43,7 +45,9 @@ class Intake:
         chunk = Confirm(upload.id, upload.samples, upload.markers, number, digest)
         recount = asyncio.create_task(self._keepers.hand_over(chunk, stored))
         try:
-            await self._writer.put(upload.id, digest, stored)
+            with on_behalf_of(upload.user):
+                async with self._turns.held(None):
+                    await self._writer.put(upload.id, digest, stored)
             if await recount == counts:  # otherwise workers settle it, and quarantine one that is outvoted
                 await self._counts.add(upload, CountedChunk(number, digest, *counts))
         finally:

@@ -17,8 +17,13 @@ _MISSED_INPUT = re.compile(r"the store does not hold (cohorts/[\w-]+/[0-9a-f]{64
 async def require_own(ledger: Ledger, store: Store) -> Identity:
     """The answer is never remembered, since either may be replaced while a coordinator runs."""
     identity = await ledger.identity()
-    await claims.require_own(store, identity.name, identity.snapshots, restored=identity.restored)
-    await marks.compare(ledger.marks, store)
+    for outcome in await asyncio.gather(
+        claims.require_own(store, identity.name, identity.snapshots, restored=identity.restored),
+        marks.compare(ledger.marks, store),
+        return_exceptions=True,  # a foreign bucket fails both, and the first says why
+    ):
+        if isinstance(outcome, BaseException):
+            raise outcome
     return identity
 
 

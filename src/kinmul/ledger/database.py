@@ -7,17 +7,18 @@ provided that a call which takes locks has an answer small enough for the socket
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable, Mapping
+import itertools
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from typing import Any, TypeVar
 
 import msgspec
 import psycopg
-from psycopg.conninfo import conninfo_attempts_async
 
 from kinmul.config import Config
 from kinmul.errors import Unavailable
 from kinmul.ledger import connect, session
 from kinmul.ledger.fairness import Crowded, FairSlots
+from kinmul.ledger.primary import Primary
 
 DEADLINE_S = 5.0
 POLL_S = 0.05  # behind a pooler, in place of notifications
@@ -47,6 +48,7 @@ class Database:
         # It may refuse any call, and is shown each new connection.
         self.guard: Callable[[Connection | None], Awaitable[None]] = _unguarded
         self._config = config
+        self._primary = Primary(config)
         self._slots = FairSlots(size)
         self._idle: list[Connection] = []
         self._abandoned: set[asyncio.Task[Any]] = set()
@@ -66,7 +68,8 @@ class Database:
         try:
             # A call that got its connection only at the deadline would be cut, and the connection with it.
             async with asyncio.timeout(deadline_s), self._slots.held(0.8 * deadline_s):
-                return await self._run(sql, values, confirm)
+                with self._primary.calling():
+                    return await self._run(sql, values, confirm)
         except Crowded as error:
             raise Unavailable(str(error)) from None
         except TimeoutError:
@@ -82,14 +85,15 @@ class Database:
     async def read(self, kind: type[T], sql: str, values: Mapping[str, Any] | None = None) -> list[T]:
         return [msgspec.convert(row, kind) for row in await self.run(sql, values)]
 
-    async def listen(self, channel: str) -> AsyncIterator[str]:
+    async def listen(self, channel: str, begun: Callable[[], None] = lambda: None) -> AsyncIterator[str]:
         """Notifications, until the connection is lost. Some may be missed, so they are only hints.
 
         A pooler passes none on. There the channel's SQL function is polled, which lists the recent ones.
+        Otherwise `begun` is called as soon as no more are missed.
         """
         with contextlib.suppress(TimeoutError, *_OUTAGES):
             async with asyncio.timeout(DEADLINE_S):
-                connection = await self._connect()
+                connection = await self._primary.connect()
             try:
                 recent, known = f"SELECT * FROM recently_{channel}() AS payload", set[str]()
                 while connection.is_pooled:
@@ -98,9 +102,11 @@ class Database:
                     for payload in known - before:
                         yield payload
                     await asyncio.sleep(POLL_S)
-                while True:
+                for rounds in itertools.count():
                     async with asyncio.timeout(DEADLINE_S):  # repeated, as the proof that the server lives
                         await connection.execute(f"LISTEN {channel}")
+                    if not rounds:
+                        begun()
                     async for notice in connection.notifies(timeout=DEADLINE_S):
                         yield notice.payload
             finally:
@@ -118,7 +124,7 @@ class Database:
             with contextlib.suppress(*_OUTAGES, psycopg.errors.FeatureNotSupported):
                 return await self._run_on(self._idle.pop(), sql, values, confirm)
             self.close()
-        connection = await self._connect()
+        connection = await self._primary.connect()
         try:
             await self.guard(connection)
         except BaseException:
@@ -146,11 +152,6 @@ class Database:
         self._idle.append(connection)
         return rows
 
-    async def _connect(self) -> Connection:
-        """Tries all hosts at once: in turn, each frozen one would cost two seconds."""
-        dsn = connect.dsn(self._config)
-        return await _first(_open(dsn, address) for address in connect.addresses(dsn))
-
 
 async def _abandon(connection: Connection) -> None:
     try:
@@ -163,24 +164,3 @@ async def _abandon(connection: Connection) -> None:
 def _is_outage(error: psycopg.Error) -> bool:
     """Any other error counts against the job that met it. libpq's own errors have no SQLSTATE to sort by."""
     return isinstance(error, _OUTAGES) or type(error) is psycopg.DatabaseError
-
-
-async def _open(dsn: str, address: Mapping[str, str]) -> Connection:
-    """Connects to one host, whose name may stand for several servers."""
-    return await _first(Connection.open(dsn, **each) for each in await conninfo_attempts_async(address))
-
-
-async def _first(openings: Iterable[Coroutine[Any, Any, Connection]]) -> Connection:
-    """The first connection to be made, or else the first failure."""
-    attempts, failures = [asyncio.create_task(each) for each in openings], []
-    try:
-        for attempt in asyncio.as_completed(attempts):
-            try:
-                return await attempt
-            except psycopg.OperationalError as error:
-                failures.append(error)
-        raise failures[0]
-    finally:
-        for task in attempts:
-            task.cancel()
-            task.add_done_callback(lambda done: done.cancelled() or done.exception())

@@ -45,15 +45,23 @@ SELECT attname FROM pg_attribute
 WHERE attrelid = quote_ident(%s)::regclass AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
 """
 
-_COHORTS = """
-SELECT id, facts->>'digest' FROM cohorts
-WHERE state = 'ready' OR (state = 'deleted' AND id IN (SELECT id FROM pinned_cohorts))
+_KEPT = "state IN ('ready', 'inherited') OR (state = 'deleted' AND id IN (SELECT id FROM pinned_cohorts))"
+# A view has no chunks of its own, so it counts as sharing them all.
+# The chunks that a version shares are listed with the earlier versions, which are all among these.
+_COHORTS = f"""
+SELECT id, facts->>'digest', CASE WHEN facts->'view' IS NULL THEN shared_samples ELSE 1::bigint << 32 END
+FROM cohorts
+WHERE {_KEPT}
 """
+# Also of a view that has been copied since, as the plans of its earlier jobs still name it.
+_CHOICES = f"""SELECT id, split_part(choice, ' ', 1) FROM cohorts
+WHERE ({_KEPT}) AND choice IS NOT NULL AND facts IS NOT NULL"""
 
 # A restored cluster finds no holder of the unarchived tiles, and computes them again from the pinned cohorts.
 # A tile that was given up for lost counts: the store may have it again, or an earlier backup the last copy.
 _TILES = """
-SELECT DISTINCT job_id || attempt, coalesce(pack, digest) FROM segments WHERE size_bytes > 0 AND job_id IN (
+SELECT DISTINCT coalesce(source, job_id || attempt), coalesce(pack, digest) FROM segments
+WHERE size_bytes > 0 AND job_id IN (
     SELECT table_id FROM jobs WHERE NOT deleted AND state NOT IN ('failed', 'cancelled'))
     AND (job_id, tile) NOT IN (SELECT job_id, tile FROM unarchived_segments)
 """
@@ -82,10 +90,10 @@ UPDATE cohorts SET damage = NULL WHERE damage IS NOT NULL AND id IN (SELECT unne
 """
 _DAMAGED_COHORTS = """
 UPDATE cohorts SET damage = 'a part of it was missing from the backup'
-WHERE state = 'ready' AND id IN (SELECT unnest(%s::text[]))
+WHERE state = 'ready' AND ARRAY(SELECT json_array_elements(facts -> 'earlier') ->> 0) || id && %s::text[]
 """
 _GIVEN_UP = """
-SELECT job_id, tile, job_id || segments.attempt || '/' || coalesce(pack, digest)
+SELECT job_id, tile, coalesce(source, job_id || segments.attempt) || '/' || coalesce(pack, digest)
 FROM segments JOIN jobs ON id = job_id
 WHERE NOT good AND state = 'done' AND NOT repairing
     AND (job_id, tile) NOT IN (SELECT job_id, tile FROM unarchived_segments)
@@ -109,7 +117,8 @@ class Dump:
     migrations: list[str]
     files: list[Path]  # in the order in which to load them
     digests: dict[str, str]  # by file name, of the rows as they came from the server
-    cohorts: list[tuple[str, str]]  # ID, and the digest of its index
+    cohorts: list[tuple[str, str, int]]  # ID, the digest of its index, and the samples that it shares
+    choices: list[tuple[str, str]]  # a view's ID, and the digest of its choice
     tiles: list[tuple[str, str]]  # table's name and digest, for every one that can be read or is under way
     counts: tuple[int, int, int]  # users besides the administrator, cohorts and jobs
     history: list[str]  # the snapshots that this ledger wrote or descends from, oldest first
@@ -159,13 +168,14 @@ def write(config: Config, folder: Path) -> Dump:
             files=files,
             digests=digests,
             cohorts=connection.execute(_COHORTS).fetchall(),
+            choices=connection.execute(_CHOICES).fetchall(),
             tiles=connection.execute(_TILES).fetchall(),
             counts=counts,
             history=_names(connection, "SELECT name FROM snapshots ORDER BY position"),
         )
 
 
-def stored(config: Config) -> tuple[list[tuple[str, str]], list[tuple[str, str]]]:
+def stored(config: Config) -> tuple[list[tuple[str, str, int]], list[tuple[str, str]]]:
     """The cohorts and the tiles that were confirmed as stored and are still wanted, as `Dump` lists them."""
     with current_connection(config, _STORED_DEADLINE_S) as connection:
         return connection.execute(_COHORTS).fetchall(), connection.execute(_TILES).fetchall()

@@ -7,7 +7,7 @@ from collections.abc import AsyncIterator, Iterator
 from contextvars import ContextVar
 
 _SERVICE = ""  # the coordinator's own calls
-_RESERVED = 2  # connections that no one user gets, since all of their calls may be slow
+RESERVED = 2  # connections that no one user gets, since all of their calls may be slow
 _caller: ContextVar[str] = ContextVar("caller", default=_SERVICE)
 
 
@@ -29,12 +29,12 @@ class FairSlots:
     """Gives each free slot to the waiting user who holds the fewest, and to equals in turn."""
 
     def __init__(self, size: int) -> None:
-        self._size, self._per_user = size, max(1, size - _RESERVED)
+        self._size, self._per_user = size, max(1, size - RESERVED)
         self._held: Counter[str] = Counter()
         self._waiting: dict[str, deque[asyncio.Future[None]]] = {}
 
     @contextlib.asynccontextmanager
-    async def held(self, wait_s: float) -> AsyncIterator[None]:
+    async def held(self, wait_s: float | None) -> AsyncIterator[None]:
         """The service's own calls wait without a limit."""
         user = _caller.get()
         if not self._waiting and self._held.total() < self._per_user:  # so neither limit is reached
@@ -46,7 +46,7 @@ class FairSlots:
         finally:
             self._release(user)
 
-    async def _wait(self, user: str, wait_s: float) -> None:
+    async def _wait(self, user: str, wait_s: float | None) -> None:
         granted = asyncio.get_running_loop().create_future()
         self._waiting.setdefault(user, deque()).append(granted)
         self._grant()

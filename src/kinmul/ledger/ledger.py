@@ -8,17 +8,21 @@ from kinmul.ledger.access.users import Users
 from kinmul.ledger.database import Database
 from kinmul.ledger.marks import Marks
 from kinmul.ledger.records import room
+from kinmul.ledger.records.adoption import Adoption
 from kinmul.ledger.records.archive import Archive
 from kinmul.ledger.records.cohorts import Cohorts
 from kinmul.ledger.records.erasure import Erasure
 from kinmul.ledger.records.figures import Figures
 from kinmul.ledger.records.garbage import Garbage
+from kinmul.ledger.records.id_blocks import IdBlocks
 from kinmul.ledger.records.jobs import Jobs
 from kinmul.ledger.records.members import Members, known_machines
 from kinmul.ledger.records.ownership import Ownership
+from kinmul.ledger.records.pulses import Pulses
 from kinmul.ledger.records.segments import Segments
 from kinmul.ledger.records.tables import Tables
 from kinmul.ledger.records.upload_chunks import UploadChunks
+from kinmul.ledger.records.views import Views
 
 
 class Ledger:
@@ -32,8 +36,11 @@ class Ledger:
         self.audit = Audit(self._requests)
         self.erasure = Erasure(self._requests)
         self.cohorts = Cohorts(self._requests, config.policy, room.configured_bytes(config))
+        self.views = Views(self._requests, config)
         self.upload_chunks = UploadChunks(self._requests, config)
+        self.id_blocks = IdBlocks(self._requests, config.policy)
         self.ownership = Ownership(self._running, config)
+        self.adoption = Adoption(self._running)
         self.jobs = Jobs(self._requests, config.policy, room.configured_bytes(config))
         self.tables = Tables(self._requests)
         self.segments = Segments(self._requests)
@@ -41,6 +48,7 @@ class Ledger:
         self.archive = Archive(self._requests)
         self.figures = Figures(self._requests, room.configured_bytes(config))
         self.members = Members(self._running)
+        self.pulses = Pulses(self._running)
         self._sequels = {"097_machines.sql": known_machines(config)}
 
     async def migrate(self) -> None:

@@ -129,6 +129,7 @@ class AsyncConnection(psycopg.AsyncConnection[Row]):
     """
 
     preamble: bytes  # of each message
+    server: str  # names the one that it met, until that restarts
     is_pooled: bool
     _values: abc.Transformer
     _messages: dict[tuple[object, ...], bytes]  # by a call's text and the kinds of its values
@@ -141,9 +142,10 @@ class AsyncConnection(psycopg.AsyncConnection[Row]):
         try:
             self._values, self._messages = Transformer(self), {}
             [met] = self.rows_of((await exchange(self, _MEET.encode()))[-1])
+            self.server = met["server"]
             self.is_pooled = met["process"] != self.info.backend_pid  # a pooler makes that number up
             if self.is_pooled:
-                self.preamble = (_SETTINGS + BY_INDEX + _requiring(met["server"])).encode()
+                self.preamble = (_SETTINGS + BY_INDEX + _requiring(self.server)).encode()
             else:
                 self.preamble = b""
                 await exchange(self, _OWN_SESSION.encode())

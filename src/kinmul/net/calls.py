@@ -1,7 +1,7 @@
 """A coordinator's calls to one worker, over a WebSocket that it keeps open on that worker's port.
 
 Calls decide which tiles count, so they use TLS even in a cluster that otherwise has none: whoever has taken a
-dead worker's port can neither hear nor answer them.
+dead worker's port can neither hear nor answer them. `worker/steps/links.py` has calls between workers.
 """
 
 import asyncio
@@ -78,13 +78,16 @@ class Line:
         actor: str,
         dialling: asyncio.Lock,
         lost: Callable[[], None],
+        route: str = ROUTE,
+        *,
+        has_tls: bool = True,
     ) -> None:
         """`client` must have the pool's TLS, and all lines share `dialling`.
 
         `lost` is called whenever an open connection ends.
         """
-        target = ROUTE.format(actor=quote(actor, safe=""))
-        self._url = URL(f"https://{endpoint}{target}", encoded=True)
+        target = route.format(actor=quote(actor, safe=""))
+        self._url = URL(f"{'https' if has_tls else 'http'}://{endpoint}{target}", encoded=True)
         self._headers = {"Authorization": http.signature(key, "GET", target)}
         self._client, self._actor, self._dialling, self._lost = client, actor, dialling, lost
         self._socket: Socket | None = None
@@ -160,13 +163,20 @@ class Line:
 class Answerer:
     """The worker's end, for all coordinators. A call runs to its end even if its caller has gone."""
 
-    def __init__(self, actor: str, handle: Callable[[str, bytes], Awaitable[bytes]]) -> None:
-        self._actor, self._handle = actor, handle
+    def __init__(
+        self,
+        actor: str,
+        handle: Callable[[str, bytes], Awaitable[bytes]],
+        most: int | None = None,
+        *,
+        needs_tls: bool = True,
+    ) -> None:
+        self._actor, self._handle, self._most, self._needs_tls = actor, handle, most, needs_tls
         self._unanswered: Counter[str] = Counter()  # by method
         self._tasks: set[asyncio.Task[None]] = set()
 
     async def serve(self, request: web.Request) -> web.StreamResponse:
-        if not request.secure:
+        if self._needs_tls and not request.secure:
             raise web.HTTPForbidden(text="calls need TLS")
         if request.match_info["actor"] != self._actor:
             raise web.HTTPNotFound(text="that worker has restarted since")
@@ -195,10 +205,8 @@ class Answerer:
             await socket.send_bytes(answer)
 
     async def _run(self, call: Call) -> bytes:
-        if self._unanswered[call.method] >= UNANSWERED_CALLS:
-            raise Unavailable(
-                f"{self._actor} has left {UNANSWERED_CALLS} calls of {call.method!r} unanswered"
-            )
+        if self._unanswered[call.method] >= (most := self._most or UNANSWERED_CALLS):
+            raise Unavailable(f"{self._actor} has left {most} calls of {call.method!r} unanswered")
         self._unanswered[call.method] += 1
         try:
             return await self._handle(call.method, call.payload)

@@ -208,10 +208,19 @@ class Policy:
                         task.exception()  # or asyncio would log that nobody looked
 
     def call_blocking(
-        self, endpoints: Sequence[str], send: Callable[[Attempt], T], *, timeout_s: float, work_s: float = 0
+        self,
+        endpoints: Sequence[str],
+        send: Callable[[Attempt], T],
+        *,
+        timeout_s: float,
+        work_s: float = 0,
+        frozen_at: Callable[[Attempt], float] = lambda _: math.inf,
     ) -> T:
-        """As `call`, for threads. `work_s` is how long a healthy server may take over this one request."""
-        request = _Request(self, endpoints, timeout_s, work_s=work_s)
+        """As `call`, for threads. `work_s` is how long a healthy server may take over this one request.
+
+        An attempt is also late once the time has come that `frozen_at` then gives for it.
+        """
+        request = _Request(self, endpoints, timeout_s, work_s=work_s, frozen_at=frozen_at)
         ended: queue.SimpleQueue[tuple[Attempt, Future[T]]] = queue.SimpleQueue()
 
         def run(attempt: Attempt) -> None:
@@ -250,10 +259,11 @@ class _Request:
         *,
         work_s: float = 0,
         silence_s: float = math.inf,
+        frozen_at: Callable[[Attempt], float] = lambda _: math.inf,
     ) -> None:
         self.running: list[Attempt] = []
         self._policy, self._endpoints, self._timeout_s, self._work_s = policy, endpoints, timeout_s, work_s
-        self._silence_s = silence_s
+        self._silence_s, self._frozen_at = silence_s, frozen_at
         self._heard_at = time.monotonic()
         self._ready_at = dict.fromkeys(range(len(endpoints)), 0.0)  # of the slots with no attempt running
         self._tries = [0] * len(endpoints)
@@ -293,6 +303,9 @@ class _Request:
         """A pause of the whole service lengthens the hedge delay, just when one endpoint may be frozen."""
         return min(self._policy.hedge_delay_s, self._silence_s)
 
+    def _idle_at(self) -> float:
+        return min(self._policy.idle_at(self.running), self._frozen_at(self.running[-1]))
+
     def _rank(self, slot: int) -> tuple[bool, int, float]:
         endpoint = self._endpoints[slot]
         asked = self._policy.ask_all_first and any(each.endpoint == endpoint for each in self.running)
@@ -307,7 +320,7 @@ class _Request:
             return policy.retries.take(), policy.retries
         newest = self.running[-1]
         waited_s = now - newest.late_from - self._work_s
-        idle = now >= policy.idle_at(self.running)
+        idle = now >= self._idle_at()
         if waited_s < self._late_after_s and not idle:
             return False, None
         if policy.failed_at(newest.endpoint) > newest.began and not policy.failed_at(endpoint):
@@ -321,7 +334,7 @@ class _Request:
         due = min(self._ready_at.values(), default=math.inf)
         if self.running and not self._failure:
             late_at = self.running[-1].late_from + self._work_s + self._late_after_s
-            due = max(due, min(late_at, self._policy.idle_at(self.running)))
+            due = max(due, min(late_at, self._idle_at()))
         now = time.monotonic()
         self._wake_at = max(now + POLL_S, min(due, self._heard_at + self._timeout_s))
         return self._wake_at - now

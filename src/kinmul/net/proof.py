@@ -15,6 +15,7 @@ import socket
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
 from http.client import HTTPException, HTTPResponse
+from types import SimpleNamespace
 from typing import Any
 from urllib.parse import urlencode
 
@@ -115,11 +116,19 @@ class _Guard(ABC):
         if event.endswith((".connect_tcp.complete", ".start_tls.complete")):
             self._new = details["return_value"].get_extra_info("socket")
         elif event.endswith(".send_request_headers.started") and self._new:
-            try:
-                self._new.settimeout(self._timeout_s)
-                self._examine(self._new, details["request"])
-            except (OSError, HTTPException) as error:
-                raise httpx.ConnectError(str(error) or type(error).__name__) from error
+            self._challenge(self._new, details["request"])
+
+    def admit(self, connection: socket.socket, request: httpx.Request) -> None:
+        """Examines a new connection for a transport other than httpx's own, which does so by its trace."""
+        target = SimpleNamespace(target=request.url.raw_path)
+        self._challenge(connection, SimpleNamespace(url=target, headers=request.headers.raw))
+
+    def _challenge(self, connection: socket.socket, request: Any) -> None:
+        try:
+            connection.settimeout(self._timeout_s)
+            self._examine(connection, request)
+        except (OSError, HTTPException) as error:
+            raise httpx.ConnectError(str(error) or type(error).__name__) from error
 
     @abstractmethod
     def _examine(self, connection: socket.socket, request: Any) -> None:

@@ -50,6 +50,7 @@ def on_this_machine(
     replicated: bool,
     tls: bool,
     settings: list[str],
+    racks: int | None = None,
 ) -> Config:
     """The configuration for `kinmul up`, carrying on from the one at `path` if there is one."""
     if path.exists():
@@ -76,9 +77,8 @@ def on_this_machine(
     else:
         config = replace(config, external=replace(external, ray_workers=0))
     drivers = drivers or max((node.drivers for node in config.nodes), default=1)
-    config = replace(
-        config, nodes=tuple(_placed(config, _without_external(config, counts), workers, drivers))
-    )
+    nodes = _placed(config, _without_external(config, counts), workers, drivers)
+    config = replace(config, nodes=_in_racks(list(nodes), racks, config.nodes))
     for node in config.nodes_of("store"):
         store_folders.require_usable(config, path.parent / node.name)
     for node in config.nodes_of("ledger"):
@@ -87,6 +87,15 @@ def on_this_machine(
         share = shutil.disk_usage(path.parent).free // 8  # three of these, beside the workers' half
         config = replace(config, store=replace(config.store, capacity_bytes=share))
     return config
+
+
+def _in_racks(nodes: Sequence[Node], racks: int | None, before: Sequence[Node]) -> tuple[Node, ...]:
+    """Deals the worker nodes among so many racks, or among as many as there were `before`."""
+    if racks and racks > (count := sum(node.role == "worker" for node in nodes)):
+        raise NodeFailed(f"--racks {racks} needs as many worker nodes of kinmul's own, and there are {count}")
+    racks = racks or len({node.rack for node in before} - {""})
+    names = itertools.cycle([f"rack-{number}" for number in range(racks)] or [""])
+    return tuple(replace(node, rack=next(names)) if node.role == "worker" else node for node in nodes)
 
 
 def on_machines(

@@ -155,6 +155,7 @@ class _Cluster:
                 "argv": child.process.args,
                 "workers": node.worker_names,
             }
+            | ({"rack": node.rack or self._config.worker.rack or node.name} if node.role == "worker" else {})
             for node in self._config.nodes
             if (child := self._started.get(node))
         ]

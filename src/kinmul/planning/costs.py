@@ -28,7 +28,7 @@ MAKE_S, CHECK_S = 5e-9, 8e-9  # for an entry: to compress, hash and sync it; to 
 SELECT_S = 1.5e-9  # in place of either, if one pass finds the few entries that are kept
 TASK_S = 0.008  # whatever its size: messages, a file and its sync
 MESSAGE_S = 0.0003
-OWNER_S = 0.0003  # what a task costs the job's owner, which has one core: to deal it, hear of it, record it
+OWNER_S = 0.0004  # what a task costs the job's owner, which has one core: to deal it, hear of it, record it
 # In seconds of waiting.
 SLOT_S = 0.0008  # the driver calls the workers one after another
 CONNECT_S = 0.02  # a TLS handshake, on machines that are busy with many others
@@ -40,6 +40,8 @@ COMPRESSED = 0.8  # of an input chunk's packed size, with common variants; with 
 COLD_SHARE = 0.3
 COLD_FETCHES = 2.0  # what a cold job loses, in the time that a spare's rows take on an otherwise idle link
 SLOWEST_SPARE = 3
+REPEATED = 2.0  # products' time, to notice that one is late and to make it elsewhere
+PARITY_DEARER = 1.6  # than its relative price: a raw product has its discount, and needs no decoding
 # A batch is late at half as long again as it should take, and is then made from its start. So at a fifth of
 # the time that is left, its second try ends in good time.
 BATCH_SHARE = 5
@@ -55,6 +57,7 @@ class Forecast:
     multiply_adds: int
     cold_seconds: float = 0  # if they also have to fetch all their rows. Plans are not chosen by it
     effort: float = 0  # the multiply-adds that take as long as making and checking all its tiles
+    stall_s: float = 0  # to notice that a worker has stalled in its last product, and to make up for that
 
 
 @dataclass(frozen=True)
@@ -84,7 +87,7 @@ class Capacity:
         rate = statistics.median(worker.rate / worker.cores for worker in pool)
         return cls(
             workers=len(pool),
-            cores=sum(worker.cores for worker in pool),
+            cores=sum(min(worker.cores, threads) for worker in pool),
             threads=threads,
             core_rate=2.0 ** (round(2 * math.log2(rate)) / 2),  # so that a restart does not change the plans
             has_bits=statistics.median_low(w.kernel in (VNNI, "avx2") for w in pool),
@@ -102,6 +105,10 @@ class Capacity:
 def raw_products(plan: Plan) -> float:
     """How many ordinary products take as long as all of a tile's."""
     return sum({None: 1, SCREEN: WEIGHTED}.get(product.limb, TERMS) for product in plan.products)
+
+
+def recount_price(plan: Plan) -> float:
+    return plan.reducer.recount_price(plan.markers, plan.a.missing / plan.a.samples / plan.markers)
 
 
 def unit_price(plan: Plan, point: int, byte_price: float = BYTES) -> float:
@@ -161,6 +168,12 @@ def timing_for(plan: Plan, capacity: Capacity, discount: float = 1) -> Timing:
     making_s, checking_s = (SELECT_S, SELECT_S) if plan.reducer.least_entry > 0 else (MAKE_S, CHECK_S)
     product_s = discount * work / capacity.core_rate + TASK_S + plan.systematic * entries * making_s
     check_s = entries * (checking_s + ENTRY_BYTES / link) + TASK_S
+    recount_s = recount_price(plan) * math.prod(plan.tile_shape) * plan.markers / capacity.core_rate
+    product_s, check_s = product_s + recount_s * plan.systematic, check_s + recount_s
+    if plan.splits_markers:  # rows are read from the disk, and no sketch is kept for the next tile
+        rows_s = sum(plan.tile_shape) * plan.markers / capacity.core_rate
+        sketches = len(plan.products) + 2 * bool(plan.rounding)
+        product_s, check_s = product_s + UNPACK * rows_s, check_s + sketches * (UNPACK + SKETCH) * rows_s
     if plan.rounding:
         terms_s = plan.markers * MARKER_TERMS / capacity.core_rate
         product_s, check_s = product_s + terms_s, check_s + terms_s
@@ -211,7 +224,7 @@ def forecast(plan: Plan, pool: Sequence[WorkerView]) -> Forecast:
 def predict(plan: Plan, capacity: Capacity, *, discounted: bool = False) -> Forecast:
     """Forecasts a plan's time by whichever resource of a coding group is busiest.
 
-    That is all its cores together, one grid worker, a spare's checking, parity or link, or the job's owner.
+    That is all its cores together, one grid worker, a spare's checking or link, or the job's owner.
     Plans are compared `discounted`. Users are told the time without, which is that of common variants.
     """
     discount = plan.discount if discounted and capacity.has_bits else 1
@@ -224,24 +237,22 @@ def predict(plan: Plan, capacity: Capacity, *, discounted: bool = False) -> Fore
     checkers = (
         (spares or plan.workers) if plan.systematic and plan.needed > 1 and not shared else plan.workers
     )
-    parity_s = parity_ready_s = 0.0
-    if plan.scheme == "polynomial" and spares:
-        parities = last_wave / (min(2, last_wave, spares) if plan.systematic else 1)  # of each spare
-        undone = discount if plan.needed > 1 else 1
-        prices = [plan.relative_price(point) / undone for point in range(plan.needed, plan.workers)]
-        parity_s = parities * times.product_s * sum(prices)
-        # A parity that ends after the grid passes no straggler in time, however many cores are idle.
-        parity_ready_s = plan.systematic * math.ceil(parities / threads) * times.product_s * prices[0]
+    parity_s = 0.0  # a grid's uses only cores that would be idle
+    if not plan.systematic:
+        parity_s = (
+            last_wave * times.product_s * sum(map(plan.relative_price, range(plan.needed, plan.workers)))
+        )
     elif plan.scheme == "replicated":
         parity_s = last_wave * times.product_s
     sketch_s = region_rows(plan) * plan.markers * len(plan.products) * SKETCH / capacity.core_rate
-    checks_s = tiles_each * (1 + last_wave / stripes) * times.check_s + checkers * sketch_s
-    cpu_s = stripes * plan.needed * times.product_s + parity_s + checks_s
+    checks_s = tiles_each * times.check_s + checkers * sketch_s
+    products = tiles_each if plan.systematic else stripes * plan.needed
+    cpu_s = products * times.product_s + parity_s + checks_s
     crowding = plan.slots * threads / capacity.cores_for(plan.slots)
-    waves = math.ceil(last_wave / threads / (plan.workers if plan.needed == 1 else 1))
+    waves = math.ceil((products / plan.workers if plan.systematic else last_wave) / threads)
     checking_s = checks_s / checkers / threads
     making_s = waves * times.product_s + checking_s * (checkers == plan.workers)  # its checks go first
-    busy_s = crowding * max(cpu_s / (plan.workers * threads), making_s, checking_s, parity_ready_s)
+    busy_s = crowding * max(cpu_s / (plan.workers * threads), making_s, checking_s)
     busy_s = max(busy_s, owner_s(plan, stripes, last_wave, threads, times.product_s / threads))
     fetched = region_rows(plan) * row_bytes(plan.markers) * COMPRESSED
     tail_s = times.check_s * (plan.needed if plan.systematic else 1) + times.product_s * (stripes > last_wave)
@@ -254,7 +265,10 @@ def predict(plan: Plan, capacity: Capacity, *, discounted: bool = False) -> Fore
     table_bytes = plan.reducer.expected_bytes(plan.a.samples, plan.b.samples)
     cold_s = seconds + COLD_FETCHES * fetched / capacity.link_bytes_s
     effort = tiles * (times.product_s + times.check_s) * capacity.core_rate
-    return Forecast(seconds, cpu_s, int(moved), table_bytes, work, cold_s, effort)
+    stall = REPEATED
+    if plan.scheme == "polynomial" and spares and waves * threads >= stripes:  # the spares have only parity
+        stall = min(stall, max(0, plan.relative_price(plan.needed) * PARITY_DEARER - waves))
+    return Forecast(seconds, cpu_s, int(moved), table_bytes, work, cold_s, effort, stall * times.product_s)
 
 
 def shortest_batch_s(plan: Plan) -> float:
@@ -270,7 +284,7 @@ def owner_s(plan: Plan, stripes: int, last_wave: int, threads: int, stripe_s: fl
     shrinking = BATCH_SHARE * plan.workers / plan.needed  # so many batches, while what is left falls by e
     batches = shrinking * math.log1p((stripes - last_wave) / (shrinking * least))
     batches = max(batches, (stripes - last_wave) / (LONGEST_BATCH * threads))
-    # A last tile has two checks, and with parity a decode and its check too.
-    for_last = 5 if plan.scheme == "polynomial" and plan.workers > plan.needed else 3
+    # A last tile has its check, and its share of the parity and of what `covering` adds.
+    for_last = 3 if plan.scheme == "polynomial" and plan.workers > plan.needed else 2.5
     last_batches = min(last_wave, plan.workers if plan.needed == 1 else 2)
     return plan.groups * plan.needed * (2 * batches + for_last * last_batches) * OWNER_S

@@ -1,6 +1,7 @@
 """Cutting a table into tiles and stripes, once its code is chosen."""
 
 import math
+import sys
 from collections.abc import Iterator
 
 from msgspec.structs import replace
@@ -23,7 +24,12 @@ LARGEST_SPARSE_TILE = 4096 * 4096  # with few markers, a smaller one costs more 
 # takes long.
 ALLOWED_TERMS_TILE = 1024 * 1024
 LONGEST_TASK_S = 0.4  # a small job waits for one task of a large one
+# Beyond so many markers, a tile that is so quick, or whose rows fit the memory, is too small for the kernel.
+MANY_MARKERS, LONGEST_WIDE_TASK_S = 1 << 18, 2.0
 SHORTEST_TASK_S = 0.04
+COUNTS_BYTES = (
+    32  # for each marker: its counts, and their test. They take the room of the rows that are on disk
+)
 ROUNDS = 12  # tasks for each thread, so that the ragged end is a small part of the job
 
 
@@ -36,7 +42,7 @@ def layouts(draft: Plan, capacity: Capacity) -> list[Plan]:
     last_resort = list(cuts(draft, capacity, MemoryBudget(capacity.least_memory_bytes, 1)))
     least = min(TINY_TILE, max((math.prod(cut.tile_shape) for cut in last_resort), default=0))
     for halvings in range(capacity.threads.bit_length()):
-        found = list(cuts(draft, capacity, _budget(capacity, capacity.threads >> halvings)))
+        found = list(cuts(draft, capacity, typical_budget(capacity, capacity.threads >> halvings)))
         if any(
             costs.tile_count(cut) <= most_tiles(cut) and math.prod(cut.tile_shape) >= least for cut in found
         ):
@@ -50,10 +56,10 @@ def most_tiles(plan: Plan) -> int:
 
 def has_room(plan: Plan, memory_bytes: int) -> bool:
     """Whether a worker with so much memory can run the plan's tasks, if only one at a time."""
-    return _fits(plan, MemoryBudget(memory_bytes, 1))
+    return fits(plan, MemoryBudget(memory_bytes, 1))
 
 
-def _budget(capacity: Capacity, threads: int) -> MemoryBudget:
+def typical_budget(capacity: Capacity, threads: int) -> MemoryBudget:
     """A typical worker's, but with no task that is too large for the smallest worker."""
     return MemoryBudget(min(capacity.memory_bytes, capacity.least_memory_bytes * (threads + 1) // 2), threads)
 
@@ -63,7 +69,7 @@ def _grid_cuts(draft: Plan, capacity: Capacity, budget: MemoryBudget) -> Iterato
     # Blocks of whole input chunks, so that a worker fetches no rows of its neighbours'.
     unit = max(8, min(128, chunk_rows(draft.markers)))
     heights, widths = (
-        {_even_block(samples, blocks, side, unit if side >= 256 else 8) for side in SIDES}
+        {even_block(samples, blocks, side, unit if side >= 256 else 8) for side in SIDES}
         | {side for side in SIDES if side % TABLE_ROWS == 0 and blocks * side <= samples}
         for samples, blocks in ((draft.a.samples, draft.p), (draft.b.samples, draft.q))
     )
@@ -72,17 +78,31 @@ def _grid_cuts(draft: Plan, capacity: Capacity, budget: MemoryBudget) -> Iterato
     if draft.symmetric:
         shapes = [(side, side) for side in heights]
     passes = max(costs.raw_products(draft), costs.TERMS * bool(draft.rounding))  # a screen may not suffice
-    quick = LONGEST_TASK_S * capacity.core_rate / (draft.markers * passes)
+    is_wide = draft.markers > MANY_MARKERS
+    quick = (
+        (LONGEST_WIDE_TASK_S if is_wide else LONGEST_TASK_S)
+        * capacity.core_rate
+        / (draft.markers * (passes + costs.recount_price(draft) / 4))
+    )
     # Rather long tasks than too many tiles. The next smaller shape has at least a third of the area.
     few = 3 * draft.a.samples * draft.b.samples / MANY_TILES
-    allowed = ALLOWED_TERMS_TILE if draft.rounding else 256 * 256
+    allowed = ALLOWED_TERMS_TILE if draft.rounding else (TABLE_ROWS if is_wide else 256) ** 2
     ceiling = LARGEST_RAW_TILE if draft.reducer.minimum is None else LARGEST_SPARSE_TILE
     most, largest = max(min(ceiling, quick), min(LARGEST_RAW_TILE, max(allowed, few))), 0
     for shape in sorted(shapes, key=lambda shape: (-math.prod(shape), shape)):
         plan = replace(draft, block_shape=shape, stripe_bands=(draft.p, draft.q))
         if math.prod(shape) < largest / 100:
             return
-        if math.prod(shape) <= most and _fits(plan, budget):
+        if (
+            is_wide
+            and not fits(plan, budget, capacity.least_memory_bytes)
+            and not (plan.rounding and plan.screened)
+        ):
+            plan = replace(plan, splits_markers=True)
+            # Each tile reads and sketches its rows anew, so smaller ones cost more than further threads gain.
+            if not plan.rounding and 1.5 * math.prod(shape) < min(largest, TABLE_ROWS**2):
+                continue
+        if math.prod(shape) <= most and fits(plan, budget, capacity.least_memory_bytes):
             largest = largest or math.prod(shape)
             yield plan
 
@@ -92,7 +112,7 @@ def _textbook_cuts(draft: Plan, capacity: Capacity, budget: MemoryBudget) -> Ite
     seen: set[tuple[int, int]] = set()
     for side in SIDES:
         plan = replace(draft, block_shape=_textbook_blocks(draft, side))
-        if plan.block_shape not in seen and _fits(plan, budget):
+        if plan.block_shape not in seen and fits(plan, budget):
             seen.add(plan.block_shape)
             yield from (replace(plan, stripe_bands=bands) for bands in _stripe_shapes(plan, capacity, budget))
         if seen and side <= 512:
@@ -101,15 +121,15 @@ def _textbook_cuts(draft: Plan, capacity: Capacity, budget: MemoryBudget) -> Ite
 
 def _textbook_blocks(plan: Plan, side: int) -> tuple[int, int]:
     if plan.symmetric:
-        tile = _even_block(plan.a.samples, 1, side, math.lcm(plan.p, plan.q, 8))
+        tile = even_block(plan.a.samples, 1, side, math.lcm(plan.p, plan.q, 8))
         return tile // plan.p, tile // plan.q
     tall = min(4 * side, max(side, side * side // plan.b.samples))
     wide = min(4 * side, max(side, side * side // plan.a.samples))
-    height = _even_block(plan.a.samples, 1, tall, math.lcm(plan.p, 8))
-    return height // plan.p, _even_block(plan.b.samples, 1, wide, math.lcm(plan.q, 8)) // plan.q
+    height = even_block(plan.a.samples, 1, tall, math.lcm(plan.p, 8))
+    return height // plan.p, even_block(plan.b.samples, 1, wide, math.lcm(plan.q, 8)) // plan.q
 
 
-def _even_block(samples: int, blocks: int, side: int, unit: int) -> int:
+def even_block(samples: int, blocks: int, side: int, unit: int) -> int:
     """At most about `side` rows, in whole units, such that runs of so many blocks leave little padding."""
     runs = -(-samples // (blocks * max(side, unit)))
     rows = -(-samples // (runs * blocks))
@@ -117,7 +137,19 @@ def _even_block(samples: int, blocks: int, side: int, unit: int) -> int:
     return -(-rows // unit) * unit
 
 
-def _fits(plan: Plan, budget: MemoryBudget) -> bool:
+def fits(plan: Plan, budget: MemoryBudget, least_bytes: int = sys.maxsize) -> bool:
+    """Whether every thread has room for its usual tasks.
+
+    A parity or a decode may take the room of several, but must fit a worker with `least_bytes`.
+    """
+    if plan.splits_markers and plan.marker_counts and COUNTS_BYTES * plan.markers > budget.recent_inputs:
+        return False
+    if plan.systematic and budget.threads > 1:
+        return (
+            tile_task_bytes(plan, only_checks=True) <= budget.one_tile_task
+            and product_bytes(plan, on_grid=True) <= budget.one_product
+            and has_room(plan, min(budget.total, least_bytes))
+        )
     # Terms do not shrink with the tiles, so as a last resort they may take the other place of a worker's two.
     room = budget.one_tile_task + (budget.threads == 1) * min(terms_bytes(plan), budget.one_tile_task)
     return tile_task_bytes(plan) <= room and product_bytes(plan) <= budget.one_product

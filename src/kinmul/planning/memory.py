@@ -3,6 +3,7 @@
 import math
 from dataclasses import dataclass
 
+from kinmul.analyses.pc_relate import PcRelate
 from kinmul.check.freivalds import TRIALS
 from kinmul.data.chunks import chunk_rows, row_bytes
 from kinmul.planning.costs import LONGEST_BATCH, piece_bytes
@@ -10,6 +11,7 @@ from kinmul.planning.plan import Plan
 from kinmul.planning.pool import WorkerView
 
 LARGEST_SEGMENT = 64 << 20  # as planned. It is held in memory while it is archived or scrubbed
+RECOUNTED_CHUNKS = 4  # of each side, that a check holds at a time
 OVERSIZE = 4  # times that. Nobody knows a sparse answer's size beforehand, so a task gives up only beyond it
 
 
@@ -17,7 +19,7 @@ OVERSIZE = 4  # times that. Nobody knows a sparse answer's size beforehand, so a
 class MemoryBudget:
     """A ceiling for each use of a worker's memory.
 
-    The ceilings add up to 106%, since `to_decode` and `one_tile_task` count the same replies. Tasks are
+    The ceilings add up to 108%, since `to_decode` and `one_tile_task` count the same replies. Tasks are
     planned for their worst case, so a busy worker uses about 60%.
     """
 
@@ -56,6 +58,11 @@ class MemoryBudget:
         return self.total * 5 // 100
 
     @property
+    def band_totals(self) -> int:
+        """What one job keeps of each sample, such as its counts of genotypes."""
+        return self.total * 2 // 100
+
+    @property
     def to_check(self) -> int:
         """Tiles from their arrival at a checker until its copy is synced."""
         return self.total * 4 // 100
@@ -71,27 +78,29 @@ class MemoryBudget:
         return self.total * 2 // 100
 
 
-def tile_task_bytes(plan: Plan) -> int:
+def tile_task_bytes(plan: Plan, *, only_checks: bool = False) -> int:
+    """To decode, reduce, check or audit a tile."""
     entries = math.prod(plan.tile_shape)
     made = entries * (
         plan.entry_type.itemsize * plan.most_products + (4 if plan.reducer.stores_product else 32)
     )
-    if plan.screened:  # a recount holds the tile's rows
-        made += (sum(plan.tile_shape) + 4 * chunk_rows(plan.markers)) * row_bytes(plan.markers)
-    return 2 * plan.needed * piece_bytes(plan) + made + 3 * 4 * TRIALS * plan.markers + terms_bytes(plan)
+    if plan.splits_markers:
+        made += _rows_bytes(plan, sum(plan.tile_shape) if plan.screened else max(plan.tile_shape))
+    elif plan.screened:  # a maker's recount holds the tile's rows, and a checker's a few chunks of them
+        few = (2 * RECOUNTED_CHUNKS - 4) * chunk_rows(plan.markers)
+        made += _rows_bytes(plan, min(few, sum(plan.tile_shape)) if only_checks else sum(plan.tile_shape))
+    replies = 0 if only_checks else 2 * plan.needed * piece_bytes(plan)
+    return replies + made + 3 * 4 * TRIALS * plan.held_markers + terms_bytes(plan)
 
 
-def product_bytes(plan: Plan) -> int:
-    """For a point that reads every block of a stripe.
-
-    The input chunks at each end of a span are held whole.
-    """
-    tall, wide = plan.stripe_bands
+def product_bytes(plan: Plan, *, on_grid: bool = False) -> int:
+    """For a point that reads every block of a stripe, or for one whose reply is a tile."""
+    tall, wide = (1, 1) if on_grid else plan.stripe_bands
     own_rows = tall * plan.tile_shape[0] + wide * plan.tile_shape[1]
     rows = own_rows + 4 * chunk_rows(plan.markers)
     reduced = 32 * (plan.systematic and not plan.reducer.stores_product)
     reduced += plan.entry_type.itemsize * plan.systematic * (plan.most_products - len(plan.products))
-    inputs = rows * row_bytes(plan.markers) + terms_bytes(plan)
+    inputs = _rows_bytes(plan, own_rows) + terms_bytes(plan) + relating_bytes(plan)
     if plan.rounding and plan.screened:  # the kernel copies so many markers, in the order of their weights
         inputs += own_rows * row_bytes(min(plan.markers, 1 << 16) + 75_000)  # with 512 more for each weight
     # The kernel's planes of up to 1,024 rows of each block, and its table. Its counters are among the sums.
@@ -123,7 +132,21 @@ def terms_bytes(plan: Plan) -> int:
     """
     if not plan.rounding:
         return 0
-    return (200 + 36 * len(plan.rounding.bounds) + 170 * plan.screened) * plan.markers
+    return (200 + 36 * len(plan.rounding.bounds) + 170 * plan.screened) * plan.held_markers
+
+
+def _rows_bytes(plan: Plan, rows: int) -> int:
+    """A few input chunks are held whole: those at the ends of the bands, or those that are being read."""
+    return rows * row_bytes(plan.held_markers) + 4 * chunk_rows(plan.markers) * row_bytes(plan.markers)
+
+
+def relating_bytes(plan: Plan) -> int:
+    """What PC-Relate adds to a task if every pair passes its screen."""
+    if not isinstance(plan.reducer, PcRelate):
+        return 0
+    rows = (sum(plan.tile_shape) + 4 * chunk_rows(plan.markers)) * row_bytes(plan.markers)
+    lists, factors = 110 * math.prod(plan.tile_shape), 8192 * sum(plan.tile_shape)
+    return rows + lists + factors + 8 * (plan.reducer.components + 3) * plan.markers
 
 
 def _reply_bytes(plan: Plan) -> int:

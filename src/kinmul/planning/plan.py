@@ -10,25 +10,46 @@ In a textbook code, each tile is p x q blocks and is decoded by itself. Every po
 
 import itertools
 import math
-from bisect import bisect_right
+from bisect import bisect_left, bisect_right
 from dataclasses import dataclass
 from functools import cached_property
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 import numpy as np
 
 from kinmul.analyses.grm import GrmReducer
-from kinmul.analyses.kinds import AnyReducer
+from kinmul.analyses.kinds import OF_SEVERAL_STEPS, AnyReducer
 from kinmul.analyses.table import TableReducer
 from kinmul.analyses.terms import Rounding
 from kinmul.arithmetic.coding.code import Basis, Code
 from kinmul.arithmetic.kernel import GenotypeCoding
-from kinmul.data.chunks import digest
+from kinmul.data.chunks import chunk_rows, digest
 
 Scheme = Literal["polynomial", "uncoded", "replicated"]  # the last two are baselines
 TABLE_ROWS = 512  # the kernel is fastest on multiples of this, from twice it up
+MOST_LOOKED_UP, SMALLEST_PANEL = 2048, 32 << 20  # samples, and bytes
+SPAN_MARKERS = 257 * 256  # an odd number of cache lines, so that rows do not all meet in one set
 SCREEN = -1  # as a product's `limb`: each marker has its weight from `analyses/grm_screen.py`
+
+
+def is_lookup(few: int, many: int, markers: int) -> bool:
+    """Whether reading the larger cohort, the *panel*, costs about as much as multiplying it, or more."""
+    return few <= min(MOST_LOOKED_UP, many // 8) and many * markers // 4 >= SMALLEST_PANEL
+
+
+class Version(NamedTuple):
+    """What a cohort was before a batch was appended to it."""
+
+    id: str
+    samples: int
+
+
+class ViewOf(msgspec.Struct, frozen=True):
+    """Where a view's chunks come from."""
+
+    parent: "CohortFacts"  # never a view itself
+    choice: str  # the digest of a `protocol.choices.Choice`
 
 
 class CohortFacts(msgspec.Struct, frozen=True, kw_only=True):
@@ -40,6 +61,18 @@ class CohortFacts(msgspec.Struct, frozen=True, kw_only=True):
     markers: int
     max_square_norm: int  # the largest Σ genotype² of any sample
     missing: int = 0  # calls
+    earlier: tuple[Version, ...] | msgspec.UnsetType = msgspec.UNSET  # oldest first, if it has grown
+    view: ViewOf | msgspec.UnsetType = msgspec.UNSET  # if the store has only its index
+
+    @property
+    def first_version(self) -> str:
+        return self.earlier[0].id if self.earlier else self.id
+
+    def stored_under(self, chunk: int) -> str:
+        """The cohort under whose prefix the store has this chunk: the first version in which it was full."""
+        earlier, end = self.earlier or (), (chunk + 1) * chunk_rows(self.markers)
+        at = bisect_left(earlier, end, key=lambda version: version.samples)
+        return earlier[at].id if at < len(earlier) else self.id
 
 
 class Product(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -81,6 +114,17 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
     crowded: bool = False  # jobs come so fast that each one's messages hold up the others
 
 
+class Earlier(msgspec.Struct, frozen=True, kw_only=True):
+    """A result for earlier versions of a plan's cohorts, which has the same tile shape."""
+
+    job: str
+    samples: tuple[int, int]  # the first of A, and of B, that it has too
+    across: int  # its bands of B
+    same_code: bool  # so each of its segments is still the work of one point
+    same_lists: bool  # its tiles are to the byte what this plan would make, and not only in their pairs
+    saves_s: float  # it is worth waiting so long until the store has it
+
+
 @dataclass(frozen=True)
 class Stripe:
     rows: range  # bands of A
@@ -106,9 +150,14 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     groups: int = msgspec.field(default=1, name="teams")  # coding groups, each of `workers` workers
     symmetric: bool = False  # tiles below the diagonal are left out; a table's mirror those above
     pinned: bool = False  # the researcher named the code
+    earlier: Earlier | msgspec.UnsetType = msgspec.UNSET
     rounding: Rounding | None = None  # if the reducer has terms
     centred_by: str | None = None  # if it centres instead: the digest of the markers' counts
     counts_checksum: int | None = None  # as in `Request`. Plans of commit fe26d86 and earlier have none
+    # Tasks hold their rows for one span of the markers at a time. That changes no reply.
+    splits_markers: bool | msgspec.UnsetType = msgspec.UNSET
+    # PC-Relate's model of ancestry. It is the job's second cohort in the ledger, and `b` is then `a`.
+    model: CohortFacts | msgspec.UnsetType = msgspec.UNSET
 
     def __post_init__(self) -> None:
         if self.scheme == "uncoded" and self.stripe_bands != (1, 1):  # as commit 3f03ce4 planned it
@@ -127,6 +176,14 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, dict=True):
         if self.scheme != "polynomial":
             return Code("grid", 1, 1, 1, self.primes)
         return Code(self.basis, self.p, self.q, self.workers, self.primes)
+
+    @property
+    def protocol(self) -> int:
+        """The least that a node must speak to take part."""
+        has_grown = self.a.earlier or self.b.earlier or self.earlier or any(self.reducer.newcomers)
+        if self.a.view or self.b.view or self.splits_markers:
+            return 18
+        return 18 if has_grown or self.model or self.reducer.kind in OF_SEVERAL_STEPS else 0
 
     @property
     def systematic(self) -> bool:
@@ -203,8 +260,24 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, dict=True):
         return self.a.markers
 
     @property
+    def held_markers(self) -> int:
+        """How many a task holds at a time."""
+        return min(self.markers, SPAN_MARKERS) if self.splits_markers else self.markers
+
+    @property
+    def marker_spans(self) -> list[range]:
+        whole = range(self.markers)
+        return [whole[at : at + self.held_markers] for at in whole[:: self.held_markers]]
+
+    @property
     def has_missing(self) -> bool:
         return self.a.missing + self.b.missing > 0
+
+    @property
+    def panel_side(self) -> int | None:
+        """0 if this is a lookup in A, 1 if it is one in B, and else None."""
+        few, many = sorted((self.a.samples, self.b.samples))
+        return int(many == self.b.samples) if is_lookup(few, many, self.markers) else None
 
     @cached_property
     def most_products(self) -> int:
@@ -228,6 +301,21 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, dict=True):
         """Bands of A and of B. Tiles are numbered along the rows of this grid."""
         height, width = self.tile_shape
         return -(-self.a.samples // height), -(-self.b.samples // width)
+
+    @property
+    def old_bands(self) -> tuple[int, int]:
+        """The first bands of A and of B that have no newcomer. Where they cross, nothing is computed."""
+        old = self.earlier.samples if self.earlier else self.reducer.newcomers
+        down, across = (
+            self.grid[side] if old[side] == cohort.samples else old[side] // self.tile_shape[side]
+            for side, cohort in enumerate((self.a, self.b))
+        )
+        return down, across
+
+    @property
+    def old_tiles(self) -> int:
+        down, across = self.old_bands
+        return down * (down + 1) // 2 if self.symmetric else down * across
 
     def bands_of(self, tile: int) -> tuple[int, int]:
         return divmod(tile, self.grid[1])

@@ -14,11 +14,11 @@ from kinmul.arithmetic.kernel import GenotypeCoding
 from kinmul.arithmetic.kernel.operand import CALLED, CENTRED, DOSAGE, KING
 from kinmul.data.chunks import MAX_MARKERS
 from kinmul.errors import Refused
-from kinmul.planning import costs
+from kinmul.planning import costs, lookups, search
 from kinmul.planning.census import Census
 from kinmul.planning.costs import Capacity
 from kinmul.planning.layout import SIDES, has_room, layouts, most_tiles
-from kinmul.planning.plan import SCREEN, TABLE_ROWS, CohortFacts, Plan, Product, Request
+from kinmul.planning.plan import SCREEN, TABLE_ROWS, CohortFacts, Plan, Product, Request, is_lookup
 from kinmul.planning.pool import WorkerView
 
 MAX_WORKERS = 4096
@@ -33,6 +33,7 @@ GROUP_COUNTS = (1, 2, 3, 4, 6, 8, 12, 16, 24, 32, 48, 64, 96, 128, 192, 256, 384
 FULL_POOL_GAIN_S = 0.5  # what a job must gain to take every worker instead
 DEFAULT_SIZES = (6, 7, 8)  # of a group with 2 x 2 blocks
 BASELINE_SIZE = 3  # one to make a tile, one to take over from it and one to check, all holding its blocks
+CRAMPED = 4  # a worker with so many times less memory than the typical one may be left out
 PRIME_BITS = (8, 10, 14, 16, 20)
 
 
@@ -46,7 +47,8 @@ def plan_for(request: Request, pool: Census) -> Plan:
     if request.crowded and (whole := _as_one_task(request, pool.capacity)):
         return whole
     try:
-        return _best(request, capacity := _usable(request, pool), _codes(request, capacity.workers))
+        of_all = _best(request, capacity := _usable(request, pool), _codes(request, capacity.workers))
+        return _without_the_cramped(request, pool, of_all, capacity) or of_all
     except Refused:
         if found := _for_a_part(request, pool.workers):
             return found
@@ -69,6 +71,20 @@ def _as_one_task(request: Request, capacity: Capacity) -> Plan | None:
         max(height, width) <= TABLE_ROWS and costs.timing_for(whole, capacity).product_s < 2 * costs.TASK_S
     )
     return whole if brief and has_room(whole, capacity.least_memory_bytes) else None
+
+
+def _without_the_cramped(request: Request, pool: Census, of_all: Plan, capacity: Capacity) -> Plan | None:
+    """A plan that is quicker than `of_all`, whose tiles had to fit a few workers with very little memory."""
+    if CRAMPED * capacity.least_memory_bytes >= capacity.memory_bytes:
+        return None
+    roomy = [each for each in pool.live if CRAMPED * each.memory_bytes >= capacity.memory_bytes]
+    if len(roomy) <= (request.workers or _fewest_workers(request)) or len({w.machine for w in roomy}) < 2:
+        return None
+    with suppress(Refused):
+        found = _best(request, theirs := Capacity.of(roomy), _codes(request, len(roomy)))
+        if costs.predict(found, theirs).seconds < costs.predict(of_all, capacity).seconds:
+            return found
+    return None
 
 
 def _for_a_part(request: Request, pool: Sequence[WorkerView]) -> Plan | None:
@@ -108,10 +124,9 @@ def _best(request: Request, capacity: Capacity, drafts: Iterable[Plan]) -> Plan:
 
     def badness(candidate: Plan) -> float:
         forecast = costs.predict(candidate, capacity, discounted=True)
-        odd = candidate.groups not in GROUP_COUNTS or (
-            not candidate.pinned and candidate.workers > DEFAULT_SIZES[0]
-        )
-        return forecast.seconds + SHARING * forecast.cpu_s / capacity.cores + odd * FULL_POOL_GAIN_S
+        odd = candidate.groups not in GROUP_COUNTS or _is_enlarged(candidate)
+        seconds = forecast.seconds + forecast.stall_s  # the slowest jobs are those that meet a straggler
+        return seconds + SHARING * forecast.cpu_s / capacity.cores + odd * FULL_POOL_GAIN_S
 
     codes = list(drafts)
     if not codes:
@@ -120,13 +135,18 @@ def _best(request: Request, capacity: Capacity, drafts: Iterable[Plan]) -> Plan:
         )
     best, least, too_many_tiles = None, math.inf, []
     for draft in codes:
-        for cut in layouts(draft, capacity):
+        if best and best.slots <= capacity.workers / 2 and _is_enlarged(draft):
+            continue
+        choices, by_panel = [], _by_panel(draft, capacity)
+        for cut in by_panel or layouts(draft, capacity):
             if (tiles := costs.tile_count(cut)) > most_tiles(cut):
                 too_many_tiles.append((tiles, most_tiles(cut)))
                 continue
-            for groups in _group_counts(request, cut, capacity):
-                if (score := badness(candidate := replace(cut, groups=groups))) < least:
-                    best, least = candidate, score
+            choices.append((cut, [cut.groups] if by_panel else _group_counts(request, cut, capacity)))
+        if choices:
+            score, candidate = search.cheapest(choices, badness, best.groups if best else 0)
+            if score < least:
+                best, least = candidate, score
     if best is None and too_many_tiles:
         tiles, most = min(too_many_tiles)
         raise Refused(
@@ -142,6 +162,20 @@ def _best(request: Request, capacity: Capacity, drafts: Iterable[Plan]) -> Plan:
             "that the smallest worker has; use fewer markers or blocks, or raise worker.memory_bytes",
         )
     return best
+
+
+def _by_panel(draft: Plan, capacity: Capacity) -> list[Plan]:
+    """A lookup's cuts, with their groups."""
+    if (side := draft.panel_side) is None or draft.pinned or not draft.systematic:
+        return []
+    most = max(1, min(capacity.workers // draft.workers, lookups.most_groups(draft)))
+    groups = max(count for count in GROUP_COUNTS if count <= most)
+    return lookups.cuts(replace(draft, groups=groups), side, capacity)
+
+
+def _is_enlarged(plan: Plan) -> bool:
+    """Whether its groups have more spares than usual, so as to take in the whole pool."""
+    return not plan.pinned and plan.workers > DEFAULT_SIZES[0]
 
 
 @cache
@@ -165,6 +199,10 @@ def products_of(request: Request) -> tuple[Product, ...]:
         return (Product(CENTRED, CENTRED, -weight, weight, SCREEN),)
     codings = request.reducer.codings(has_missing=bool(request.a.missing or request.b.missing))
     missing_share = sum(side.missing / (side.samples * side.markers) for side in (request.a, request.b)) / 2
+    few, many = sorted((request.a.samples, request.b.samples))
+    if is_lookup(few, many, request.a.markers) and missing_share < 1 / 4:
+        # The few all lack the same markers, so the bound needs no allowance for the worse samples.
+        missing_share /= 2 - 4 * missing_share
     if request.reducer.screens(request.a.markers, missing_share):
         codings = codings[:1]
     bounds = request.rounding.bounds if request.rounding else ()
@@ -306,6 +344,9 @@ def _sizes(request: Request, pool: int) -> list[tuple[int, int, int]]:
 
 def _default_sizes(request: Request, pool: int) -> list[tuple[int, int, int]]:
     """Both inputs are split unless the pool or a cohort is too small for that."""
+    few, many = sorted((request.a.samples, request.b.samples))
+    if pool >= DEFAULT_SIZES[0] and is_lookup(few, many, request.a.markers):  # so the panel stays where it is
+        return [(2, 2, DEFAULT_SIZES[0])]
     p, q = (2 if request.split_both or cohort.samples > SIDES[-1] else 1 for cohort in (request.a, request.b))
     if p * q >= pool and not request.split_both:
         p, q = (1, 1) if pool == 2 else (1, 2) if request.a.samples <= request.b.samples else (2, 1)

@@ -5,11 +5,13 @@ import math
 import msgspec
 
 VNNI = "avx512vnni"
+ALIKE = 1.5  # rates that differ by less than this factor may be the noise of their measurement
 
 
 class WorkerView(msgspec.Struct, frozen=True, kw_only=True):
     name: str
-    machine: str  # workers of one machine fail together
+    machine: str
+    rack: str = ""  # see `topology`
     rate: float  # byte multiply-adds a second, over all its cores
     memory_bytes: int
     cores: float = 1  # a fraction if it shares one

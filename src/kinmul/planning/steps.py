@@ -1,13 +1,16 @@
 """The plan of a job of several steps. None of it changes the answer's bits.
 
-The samples are cut into a *band* for each coding group. A group has `p` holders of raw blocks and its spares,
-and `arithmetic/thin/code.py` has their code. The plan's tiles are those of the stored answer.
+The samples are cut into *bands*, and a band's outputs into `p` blocks. A coding group has a holder for each
+block and its spares, and `arithmetic/thin/code.py` has their code. On a large pool, `q` groups share a band,
+each with a part of every block, and each spare is divided among a few workers, so that it answers as soon as
+a block does. The plan's tiles are those of the stored answer.
 """
 
 import math
 
 from kinmul.analyses.steps.interface import Analysis
 from kinmul.arithmetic.thin.code import MOST_BLOCKS, MOST_SPARES
+from kinmul.arithmetic.thin.share import PANEL
 from kinmul.arithmetic.thin.step import MOST_TERMS
 from kinmul.data.chunks import row_bytes
 from kinmul.errors import Refused
@@ -20,8 +23,11 @@ LEADERS = 3  # two must agree, and the third passes a slow one
 LEADING_SHARE, SHARES_SHARE = 0.5, 0.3  # of a worker's memory, for the analyses that it leads and for shares
 # A core's genotypes times columns a second, with AVX-512 and without. A leader reads and sketches so many.
 RATES, SKETCHED_S = (6e10, 2e10), 1e9
-ASK_S = 0.001  # that a leader spends on each request, beside its bytes
-DENSE_S = 15e-9  # that it spends on each entry of a thin matrix
+ASK_S = 0.0002  # that a leader spends on each request, beside its bytes
+DENSE_S = 25e-9  # that it spends on each entry of a thin matrix
+SPARE_PARTS = 3  # a spare's product takes about so many times as long as a block's
+TRADED_FROM = 8  # raw slots in a band. Fewer read most of it anyway, for the sketches
+WORTH_A_WORKER_S = 0.001  # of a step
 
 
 def plan_steps(request: Request, pool: Census) -> tuple[Plan, Forecast]:
@@ -55,14 +61,31 @@ def plan_steps(request: Request, pool: Census) -> tuple[Plan, Forecast]:
     cpu_s, planes = entries * columns / rate, 1 + bool(cohort.missing)
     alone_s = cpu_s / typical.cores
 
-    most = min(len(workers), most_points, 3 + int(math.sqrt(alone_s / ASK_S)))
+    most = min(len(workers), most_points, 3 + int(math.sqrt(alone_s / WORTH_A_WORKER_S)))
     most = request.workers or most
     spares = 0 if request.scheme == "uncoded" else 1 if most < 6 else MOST_SPARES
     blocks, size = most - spares, most
-    # Each group sends the leader sums for all markers, so more groups help only while computing takes longer.
-    group_bytes = 6 * planes * columns * cohort.markers
-    group_s = group_bytes / typical.link_bytes_s + size * ASK_S
-    groups = max(1, min(len(workers) // size, round(math.sqrt(alone_s / blocks / group_s)), cohort.samples))
+    # Each band sends the leader sums for all markers, and each group costs it requests.
+    inputs, band_bytes = cohort.samples * row_bytes(cohort.markers), 2 * planes * columns * cohort.markers
+    thin_bytes = 3 * columns * cohort.samples  # a band's part of which passes down its tree
+
+    def step_s(cut: tuple[int, int]) -> float:
+        count, groups = cut[0], math.prod(cut)
+        moved = 3 * (count * band_bytes + thin_bytes / count) / typical.link_bytes_s
+        return alone_s / blocks / groups + moved + groups * blocks * ASK_S
+
+    def panels(cut: tuple[int, int]) -> int:
+        """Of a raw slot."""
+        return min(cohort.samples // cut[0], cohort.markers) // (blocks * cut[1] * PANEL)
+
+    # A large pool keeps workers for the spares' parts, the leaders and the reserve.
+    room = max(min(4, len(workers) // size), len(workers) // (2 * size))
+    cuts = [(count, each) for count in range(1, room + 1) for each in range(1, room // count + 1)]
+    cut = min([(1, 1), *(c for c in cuts if panels(c) and (c[1] == 1 or blocks >= MOST_BLOCKS))], key=step_s)
+    groups = math.prod(cut)
+    if spares == MOST_SPARES and not request.workers and alone_s / blocks / groups > WORTH_A_WORKER_S:
+        left = ((len(workers) - LEADERS) // groups - blocks) // spares
+        size = blocks + spares * max(1, min(SPARE_PARTS, left, panels(cut)))
     plan = Plan(
         a=cohort,
         b=request.b,
@@ -71,7 +94,7 @@ def plan_steps(request: Request, pool: Census) -> tuple[Plan, Forecast]:
         scheme=request.scheme,
         basis="grid",
         p=blocks,
-        q=1,
+        q=cut[1],
         workers=size,
         primes=(),
         block_shape=(analysis.tile_height(cohort.samples, cohort.markers), request.b.samples),
@@ -79,15 +102,15 @@ def plan_steps(request: Request, pool: Census) -> tuple[Plan, Forecast]:
         groups=groups,
     )
     dense_s = DENSE_S * columns * (cohort.samples + cohort.markers)
-    seconds = steps * (alone_s / blocks / groups + groups * group_s + dense_s) + entries / SKETCHED_S
-    inputs, all_cpu_s = cohort.samples * row_bytes(cohort.markers), steps * (cpu_s + LEADERS * dense_s)
+    seconds = steps * (step_s(cut) + dense_s) + LEADERS * entries / (blocks * groups * SKETCHED_S)
+    all_cpu_s = steps * (cpu_s + LEADERS * dense_s)
     return plan, Forecast(
         seconds=seconds,
         cpu_s=all_cpu_s,
-        bytes_moved=LEADERS * steps * groups * group_bytes + (LEADERS + size) * inputs,
+        bytes_moved=LEADERS * steps * cut[0] * band_bytes + min(size, TRADED_FROM) * inputs,
         table_bytes=analysis.expected_answer_bytes(cohort.samples, cohort.markers),
         multiply_adds=steps * entries * columns,
-        cold_seconds=seconds + inputs / typical.link_bytes_s,
+        cold_seconds=seconds + inputs / groups / typical.link_bytes_s,
         effort=(all_cpu_s + LEADERS * entries / SKETCHED_S) * typical.rate / typical.cores,
     )
 
@@ -97,10 +120,25 @@ def leader_bytes(job: Request | Plan) -> int:
     assert isinstance(job.reducer, Analysis)
     samples, markers = job.a.samples, job.a.markers
     per_column = 16 * samples + 48 * markers
-    return job.reducer.working_bytes(samples, markers) + job.reducer.usual_products()[1] * per_column
+    own = job.reducer.working_bytes(samples, markers)
+    own += job.reducer.bytes_for_missing_calls(samples, markers) if job.a.missing else 0
+    return own + job.reducer.usual_products()[1] * per_column
 
 
 def bands(plan: Plan) -> list[range]:
-    """The samples of each coding group."""
-    edges = [plan.a.samples * group // plan.groups for group in range(plan.groups + 1)]
+    count = plan.groups // plan.q
+    edges = [plan.a.samples * nth // count for nth in range(count + 1)]
     return list(map(range, edges, edges[1:]))
+
+
+def group_slots(plan: Plan, group: int) -> list[tuple[int, tuple[int, int]]]:
+    """For each worker of this coding group: its point, and which of how many parts of that it holds."""
+    spares = min(MOST_SPARES, plan.workers - plan.p)
+    counts = [1] * plan.p + [(plan.workers - plan.p) // max(1, spares)] * spares
+    own = group % plan.q
+    return [(p, (own * count + n, plan.q * count)) for p, count in enumerate(counts) for n in range(count)]
+
+
+def trades_slices(plan: Plan) -> bool:
+    """Whether holders make their shares over samples from each other's rows, and not from whole chunks."""
+    return plan.p * plan.q >= TRADED_FROM

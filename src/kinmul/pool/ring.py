@@ -1,5 +1,6 @@
 """The ring on which workers probe each other, and what their probes tell about a network partition."""
 
+from bisect import bisect_left
 from collections import Counter
 from collections.abc import Collection, Mapping
 
@@ -24,19 +25,23 @@ def sides(missed: Mapping[str, Collection[str]]) -> dict[str, str]:
     if not any(missed.values()):
         return {}
     ring = sorted(missed, key=place)
-    parent = {name: name for name in ring}
+    # A worker that has missed nobody is on the side of the next, so only the others need be joined.
+    ends = [at for at, name in enumerate(ring) if missed[name]]
+    parent = {at: at for at in ends}
 
-    def root(name: str) -> str:
-        while parent[name] != name:
-            parent[name] = parent[parent[name]]
-            name = parent[name]
-        return name
+    def root(at: int) -> int:
+        at = ends[bisect_left(ends, at) % len(ends)]
+        while parent[at] != at:
+            parent[at] = parent[parent[at]]
+            at = parent[at]
+        return at
 
-    for at, name in enumerate(ring):
-        following = (ring[(at + step) % len(ring)] for step in range(1, min(MOST_WATCHED + 1, len(ring))))
-        first, second = sorted(
-            [root(name), root(next((f for f in following if f not in missed[name]), name))]
-        )
-        parent[second] = first
-    [(largest, _)] = Counter(map(root, ring)).most_common(1)
-    return {name: root(name) for name in ring if root(name) != largest}
+    for at in ends:
+        following = ((at + step) % len(ring) for step in range(1, min(MOST_WATCHED + 1, len(ring))))
+        parent[root(at)] = root(next((f for f in following if ring[f] not in missed[ring[at]]), at))
+    if len(set(map(root, ends))) == 1:
+        return {}
+    roots = list(map(root, range(len(ring))))
+    [(largest, _)] = Counter(roots).most_common(1)
+    names = {side: name for name, side in sorted(zip(ring, roots, strict=True), reverse=True)}
+    return {name: names[side] for name, side in zip(ring, roots, strict=True) if side != largest}

@@ -12,9 +12,8 @@ import logging
 import math
 import random
 import secrets
-import statistics
 import time
-from collections import Counter, deque
+from collections import Counter
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import Protocol
@@ -26,6 +25,7 @@ from kinmul.errors import Unavailable
 from kinmul.net.calls import HANDSHAKE_S
 from kinmul.planning.census import Census
 from kinmul.planning.pool import WorkerView
+from kinmul.planning.topology import Topology
 from kinmul.pool import ring
 from kinmul.pool.membership import Membership
 from kinmul.pool.spreading import Homes
@@ -33,17 +33,17 @@ from kinmul.pool.timeouts import AdaptiveTimeout
 from kinmul.protocol.members import Member
 from kinmul.protocol.tasks import Address, Assignment, JobAssignment, Load, Outcome, Report
 from kinmul.protocol.tiles import Holding, Release
+from kinmul.scheduling.health import Ailment, Health
 
 log = logging.getLogger(__name__)
 
 MOST_CALLS = 2  # unanswered, to one worker; more would pile up for a frozen one and swamp it on thawing
 GRACE_S = 0.8  # beyond when an answer is due, on a pool that is answering promptly
+SILENT_S = 0.05  # likewise, until jobs stop counting on a worker that had to answer at once
 TICK_S = 0.1
 LAG_MEMORY = 0.7  # from one tick to the next
 LOOP_TURNS = 3  # for a task: to send its assignment, to read its report, and to act on that
 CALLS = 2  # for a task: one may have to end before its own can go out
-STALLED = 0.2  # the least share of its time that a worker must have waited for a core to count as slow
-SLOW_FACTOR = 2.5  # times as long as most workers take to get a second of CPU
 FEW_CUT_OFF = 1 / 3  # of the pool. New jobs avoid so few, and otherwise check each tile on its maker's side
 MOST_ABSENT = 100  # named in an assignment; a worker finds out about the rest by itself
 IDLE_CALLS_S = 40  # a second, to a whole idle pool. This sets how long a large pool's reports are held
@@ -63,6 +63,7 @@ class Tenant(Protocol):
     def assignment_for(self, name: str, *, with_plan: bool = False) -> JobAssignment | None: ...
     def reported(self, name: str, outcome: Outcome) -> None: ...
     def worker_changed(self, name: str, *, up: bool, for_good: bool) -> None: ...
+    def worker_silent(self, name: str) -> None: ...
 
 
 @dataclass(eq=False)
@@ -82,7 +83,7 @@ class WorkerSession:
     due_at: float = 0
     failures: int = 0
     retry_at: float = 0
-    slow_until: float = 0
+    patience: asyncio.TimerHandle | None = None  # from a call that is to be answered at once, until it is
     loads: tuple[Load, ...] = ()  # of other coordinators' jobs
     silent: tuple[tuple[str, float], ...] = ()  # the workers that did not answer its probes
     pool_version: int = 0  # of the list of addresses that it has
@@ -99,14 +100,14 @@ class WorkerSession:
 class Pool:
     def __init__(self, name: str, engine: Engine, link_bytes_s: float) -> None:
         self.sessions: dict[str, WorkerSession] = {}
-        # All that the pool has had and that were not forgotten. Only if there is one may it check itself.
-        self.machines: frozenset[str] = frozenset()
-        self.misheard: dict[str, list[str]] = {}  # which the jobs' schedulers keep between them
+        self.topology = Topology()
+        self.health = Health()
         self.homes = Homes(())
         self.lag_s = 0.0  # how far behind this coordinator's event loop has lately been
         self._protocols: list[int] = []  # of the workers that get work
         self._membership = Membership()  # the addresses of `homes`
-        self._absent: dict[str, Address] = {}  # the workers that were called and do not answer
+        self._absent: dict[str, None] = {}  # the workers that were called and do not answer
+        self._shunned: tuple[Address, ...] | None = None  # until the next tick
         self._looks: list[tuple[float, int, WorkerSession]] = []  # a heap, by `look_at`
         self._look_numbers = itertools.count()
         self._sides: dict[str, str] = {}  # of the workers that seem cut off from most others
@@ -124,8 +125,6 @@ class Pool:
         self._census: Census | None = None  # until a worker comes or goes
         self._machines_apart: list[str] = []  # workers on two machines, if the pool has two
         self._timeout = AdaptiveTimeout()
-        self._stalls: deque[float] = deque([0.0] * 5, maxlen=31)
-        self._stretches: deque[float] = deque([1.0] * 5, maxlen=31)
 
     @property
     def live_count(self) -> int:
@@ -134,7 +133,7 @@ class Pool:
     @property
     def lacks_second_machine(self) -> bool:
         """Whether the live workers may not check each other's tiles, since the pool has other machines."""
-        return len(self._live_machines) < min(2, len(self.machines))
+        return len(self._live_machines) < min(2, len(self.topology.machines))
 
     @property
     def round_trip_s(self) -> float:
@@ -186,13 +185,14 @@ class Pool:
             WorkerView(
                 name=session.member.name,
                 machine=session.member.machine,
+                rack=session.member.rack,
                 rate=session.member.rate,
                 memory_bytes=session.member.memory_bytes,
                 cores=session.member.cores,
                 kernel=session.member.kernel,
                 link_bytes_s=self._link_bytes_s,
                 live=session.live,
-                slow=session.slow_until > now or session.member.name in avoided,
+                slow=self.health.is_unwell(session.member.name, now) or session.member.name in avoided,
                 side=self._sides.get(session.member.name, ""),
                 backlog_s=session.backlog_s(rank),
                 idle=not session.backlog_s(),
@@ -204,7 +204,7 @@ class Pool:
     def set_members(self, members: Iterable[Member], remembered: Iterable[str] = ()) -> None:
         """`remembered` are machines that count though none of these workers may be on them."""
         listed = {member.name: member for member in members}
-        self.machines = frozenset({*remembered, *(member.machine for member in listed.values())})
+        self.topology = Topology(frozenset({*remembered, *(member.machine for member in listed.values())}))
         now, recorded = time.monotonic(), {name for name in listed if listed[name].quarantined is not None}
         self._banned = {name: at for name, at in self._banned.items() if at > now and name not in recorded}
         self._engine.route_to(listed.values())
@@ -225,11 +225,11 @@ class Pool:
         self._protocols = sorted({each.protocol for each in listed.values() if each.compatible})
         self._protocols = [each for each in self._protocols if each >= self._protocols[-1] - 1]
         current = [each for _, each in sorted(listed.items()) if each.protocol in self._protocols]
-        sizes = Counter(each.machine for each in current if each.quarantined is None and not each.draining)
-        alike = max(sizes.values(), default=0) if len(self.machines) > 1 else 1
-        self.bearable_losses = max(0, sizes.total() - alike - 1)
+        usable = (each for each in current if each.quarantined is None and not each.draining)
+        sizes = Counter(map(self.topology.domain, usable))
+        self.bearable_losses = max(0, sizes.total() - max(sizes.values(), default=0) - 1)
         self._machines_apart = list({each.machine: each.name for each in current}.values())[:2]
-        if self._membership.update(addresses := list(map(_address, current))):
+        if self._membership.update(addresses := [each.address for each in current]):
             self.homes, self._sides_changed = Homes(addresses), True
 
     def ban(self, name: str) -> None:
@@ -247,6 +247,7 @@ class Pool:
         now = time.monotonic()
         stalled_s = max(0.0, now - self._ticked_at - 0.3)  # for so long this process did not run
         self.lag_s, self._ticked_at = max(now - self._ticked_at - TICK_S, LAG_MEMORY * self.lag_s), now
+        self._shunned = None
         if self._sides_changed:
             on_ring = (self.sessions[each.name] for each in self.homes.pool)
             missed = {each.member.name: dict(each.silent) for each in on_ring}
@@ -299,9 +300,11 @@ class Pool:
         now = time.monotonic()
         # Drawn at random, so that a large pool's answers come evenly.
         hold_s = random.uniform(SHORTEST_HOLD_S, self._hold_s) * session.answering
-        if session.slow_until > now:  # so that it is soon seen to have recovered
+        if self.health.has(session.member.name, Ailment.SLOW, now):  # to see soon that it has recovered
             hold_s = min(hold_s / 4, SHORTEST_HOLD_S)
         session.due_at = min(session.due_at, now) if len(session.calls) > 1 else now + hold_s
+        if len(session.calls) > 1 and session.live and not session.patience:
+            self._expect_answer(session, SILENT_S + self._timeout.extra_for_silence_s)
         if not session.sequence:  # it may have to wait until all the others are connected
             session.due_at += HANDSHAKE_S * (len(self.sessions) - len(self._live))
         self._look_by(session, session.due_at + GRACE_S)
@@ -313,7 +316,7 @@ class Pool:
         jobs, releases = tuple(filter(None, asked)), tuple(session.releases)
         session.releases.clear()
         pool = self._membership.changes_since(session.pool_version)
-        absent = tuple(itertools.islice(self._absent.values(), MOST_ABSENT)) if jobs else ()
+        absent = self._list_shunned(now) if jobs else ()
         return Assignment(self._run_id, session.sequence, hold_s, jobs, releases, pool=pool, absent=absent)
 
     async def _exchange(self, session: WorkerSession) -> None:
@@ -338,7 +341,9 @@ class Pool:
             session.planned.update(tenants)
             self._take_report(session, report)
         finally:
-            session.tried = True
+            if session.patience:
+                session.patience.cancel()
+            session.tried, session.patience = True, None
             session.calls.discard(asyncio.current_task())
         # After the jobs have handled the report, so that one call carries all that follows from it.
         asyncio.get_running_loop().call_soon(self._call_again, session)
@@ -358,8 +363,9 @@ class Pool:
                 session.planned.discard(session.tenants[job])
                 session.stale = True
         self._update_liveness(session)
-        self._update_slowness(session, report)
         self._heard_at = time.monotonic()
+        cpu_s, wall_s = sum(o.cpu_s for o in report.outcomes), sum(o.wall_s for o in report.outcomes)
+        self.health.reported(name, report.stalled, cpu_s, wall_s, self._heard_at)
         for missed, _ in set(report.silent).difference(session.silent):
             self._suspect(missed)
         self._sides_changed |= session.silent != report.silent
@@ -371,16 +377,34 @@ class Pool:
     def _suspect(self, name: str) -> None:
         """New jobs avoid it until it answers. If it does not, it is soon taken to be down."""
         if (session := self.sessions.get(name)) and session.answering:
-            session.slow_until = time.monotonic() + SHORTEST_HOLD_S + GRACE_S
+            self.health.suspect(name, time.monotonic())
             self.send(name)
 
-    def _update_slowness(self, session: WorkerSession, report: Report) -> None:
-        """Slow means short of CPU. A late task says less: it may only have waited for its inputs."""
-        slow = _stands_out(self._stalls, report.stalled, least=STALLED)
-        if (cpu_s := sum(each.cpu_s for each in report.outcomes)) > 0.02:
-            slow |= _stands_out(self._stretches, sum(each.wall_s for each in report.outcomes) / cpu_s)
-        # Only until its next report: passing a worker over costs a job that worker's cache.
-        session.slow_until = time.monotonic() + SHORTEST_HOLD_S + GRACE_S if slow else 0
+    def _expect_answer(self, session: WorkerSession, patience_s: float) -> None:
+        due_at = time.monotonic() + patience_s
+        session.patience = asyncio.get_running_loop().call_later(
+            patience_s, self._unanswered, session, due_at
+        )
+
+    def _unanswered(self, session: WorkerSession, due_at: float) -> None:
+        """The worker stays live, but nothing waits for it any longer."""
+        now, name = time.monotonic(), session.member.name
+        if SILENT_S / 5 < now - due_at < GRACE_S:  # this process was held up, so the answer may lie unread
+            self._expect_answer(session, LOOP_TURNS * min(now - due_at, SILENT_S))
+        elif session.live and now - due_at < GRACE_S:
+            log.info("%s is silent", name)
+            self.health.fell_silent(name)
+            self._shunned = None
+            for tenant in list(session.tenants.values()):
+                tenant.worker_silent(name)
+
+    def _list_shunned(self, now: float) -> tuple[Address, ...]:
+        """The workers that others are to ask last for inputs."""
+        if self._shunned is None:
+            names = dict.fromkeys([*self.health.unwell(now), *self._absent])
+            sessions = filter(None, map(self.sessions.get, names))
+            self._shunned = tuple(each.member.address for each in itertools.islice(sessions, MOST_ABSENT))
+        return self._shunned
 
     def _update_liveness(self, session: WorkerSession) -> None:
         member = session.member
@@ -389,11 +413,11 @@ class Pool:
         if session.answering:
             self._absent.pop(member.name, None)
         elif session.tried or session.failures:
-            self._absent[member.name] = _address(member)
+            self._absent[member.name] = None
         if live != session.live:
             self._set_live(session, live)
-            if live and session.tried:  # back from a silence, which may well come again
-                session.slow_until = time.monotonic() + SHORTEST_HOLD_S
+            if live and session.tried:
+                self.health.suspect(member.name, time.monotonic())
             log.info("%s is %s", member.name, "live" if live else "not live")
             for tenant in list(session.tenants.values()):
                 tenant.worker_changed(member.name, up=live, for_good=banned)
@@ -410,16 +434,8 @@ class Pool:
         if session.live:
             self._set_live(session, False)
         self._absent.pop(session.member.name, None)
+        self.health.forget(session.member.name)
         for call in session.calls:
             call.cancel()
         for tenant in list(session.tenants.values()):
             tenant.worker_changed(session.member.name, up=False, for_good=True)
-
-
-def _address(member: Member) -> Address:
-    return Address(member.name, member.host, member.port)
-
-
-def _stands_out(recent: deque[float], value: float, least: float = 0) -> bool:
-    recent.append(value)
-    return value > least and value > SLOW_FACTOR * statistics.median(recent)

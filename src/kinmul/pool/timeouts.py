@@ -1,5 +1,6 @@
 """How long to wait for an answer, where a whole pool may be overloaded together."""
 
+from bisect import bisect
 from collections import deque
 
 
@@ -13,19 +14,25 @@ class AdaptiveTimeout:
     QUANTILE = 0.8
     FACTOR = 5.0
     MOST_S = 20.0
+    NEARLY_ALL, BRIEF_S = 0.99, 0.3  # so many of the delays up to that long are no silence
 
     def __init__(self) -> None:
         self._delays: deque[float] = deque(maxlen=200)
-        self._extra_s: float | None = 0.0
+        self._sorted: list[float] | None = [0.0]
 
     def observe(self, delay_s: float) -> None:
         self._delays.append(max(0.0, delay_s))
-        self._extra_s = None
+        self._sorted = None
 
     @property
     def extra_s(self) -> float:
         """To add to what would be enough on an idle pool."""
-        if self._extra_s is None:
-            usual = sorted(self._delays)[int(self.QUANTILE * (len(self._delays) - 1))]
-            self._extra_s = min(self.MOST_S, self.FACTOR * usual)
-        return self._extra_s
+        delays = self._sorted = self._sorted or sorted(self._delays)
+        return min(self.MOST_S, self.FACTOR * delays[int(self.QUANTILE * (len(delays) - 1))])
+
+    @property
+    def extra_for_silence_s(self) -> float:
+        """As `extra_s`, for a wait so short that full links or busy cores would often outlast it."""
+        extra_s, delays = self.extra_s, self._sorted or []
+        brief = bisect(delays, self.BRIEF_S)
+        return max(extra_s, delays[int(self.NEARLY_ALL * brief)] if brief else 0)

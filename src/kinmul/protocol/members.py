@@ -2,6 +2,7 @@
 
 import msgspec
 
+from kinmul.planning.topology import rack_of
 from kinmul.protocol.tasks import PROTOCOL, Address, Message
 
 
@@ -19,9 +20,14 @@ class Member(msgspec.Struct, frozen=True, kw_only=True):
     rate: float  # byte multiply-adds a second, over all its cores
     memory_bytes: int
     kernel: str
+    rack: str = ""  # see `planning.topology`
     # Only the ledger's record counts for these two, never the worker's own.
     quarantined: str | None = None  # the reason
     draining: bool = False
+
+    @property
+    def address(self) -> Address:
+        return Address(self.name, self.host, self.port, rack_of(self))
 
     @property
     def compatible(self) -> bool:

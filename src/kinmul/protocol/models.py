@@ -5,17 +5,18 @@ repeated safely, except that a repeated delete answers not-found and a repeated 
 An error is a `Problem`, with the status that `STATUS` gives for its reason.
 
     POST   /v1/uploads                    NewUpload    -> Upload       the same key resumes it
+    GET    /v1/uploads/{id}/seam                       -> Seam         with which an appended batch begins
     POST   /v1/uploads/{id}/urls          UploadChunks -> Urls         where to PUT each chunk
     POST   /v1/uploads/{id}/arrived       Arrived      -> 204          optional; confirms those chunks now
     POST   /v1/uploads/{id}/derive?receipts= Derivation -> DerivedChunks made by workers from its parent
     POST   /v1/uploads/{id}/complete      Completion   -> CohortInfo   the cohort has the upload's ID
     GET    /v1/cohorts                                 -> [CohortInfo] yours and the shared ones
     GET    /v1/cohorts/{id or name}                    -> CohortInfo
-    GET    /v1/cohorts/{id or name}/labels             -> Labels
+    GET    /v1/cohorts/{id or name}/labels?omit_ids=   -> Labels
     POST   /v1/cohorts/{id or name}/counts CountRequest -> Counts      of each marker's calls
     POST   /v1/cohorts/{id or name}/tallies TallyRequest -> Tallies    of each sample's calls
     PATCH  /v1/cohorts/{id or name}       CohortChange -> CohortInfo
-    DELETE /v1/cohorts/{id}                            -> 204
+    DELETE /v1/cohorts/{id}?all_versions=              -> 204
     POST   /v1/plans                      Submission   -> DryRun       accepts nothing
     POST   /v1/jobs                       Submission   -> JobInfo      the same key gives the same job
     GET    /v1/jobs?state=&search=&limit=&before=      -> [JobInfo]    newest first; `before` is a job's ID
@@ -158,12 +159,21 @@ class Problem(ResponseBody):
     message: str
 
 
+class NewView(RequestBody):
+    """Of the text that the completion will have as its `choice`."""
+
+    digest: Digest
+    size: Count
+
+
 class NewUpload(RequestBody):
     key: Key
     samples: Count
     markers: Count
     first_chunk: Digest | None = None  # to learn whether you have stored some of these chunks before
     parent: Name | None = None  # a stored cohort from which workers are to derive the chunks
+    view: NewView | None = None  # those chunks are not to be stored, unless the parent is a view itself
+    append_to: Name | None = None  # a cohort of yours, whose newest version these samples are to follow
 
 
 class Markers(RequestBody):
@@ -204,16 +214,22 @@ class Labels(RequestBody):
 
 
 NAME_GIVEN_SINCE = "was given to another cohort meanwhile"  # by which the client knows that refusal
+SEND_AGAIN = "send them again"  # likewise, of chunks
 
 
 class Completion(RequestBody):
     digests: list[Digest] = Field(fail_fast=True)  # of every chunk, in order
     labels: Labels = Labels()
+    ids: Digest | None = None  # of sample IDs that were sent in blocks instead; see `protocol/ids.py`
     name: CohortName | None = None  # if another of your cohorts has this name, it loses it
     shared: bool = False
     earlier: Name | None = None  # a cohort of your own, from which to copy the chunks that you did not send
+    choice: str = ""  # of a view: a JSON object with the `rows`, `columns` and `swapped` of all its chunks
     # From the answer to `POST /uploads`, by default the first. It is refused if the name was given since.
     namings: Annotated[int, Field(ge=0, lt=2**63)] | None = None
+    # For an appended batch. It is off since a repeated ID is usually a batch sent twice. Use it for
+    # deliberate replicates; no gain was measured. See journal/cohorts-that-grow.md.
+    allow_duplicate_ids: bool = False
 
 
 class CohortInfo(ResponseBody):
@@ -233,7 +249,13 @@ class CohortInfo(ResponseBody):
     has_marker_labels: bool = False
     label_digests: dict[str, str] = {}  # as `protocol/label_digests.py` defines them
     parent: str | None = None  # the cohort that it was derived from
+    view: bool = False  # workers make its chunks from its parent's, until it is named or shared
     borrowed_from: str | None = None  # its original, if that is another user's; it goes with that share
+    version: int = 1  # each appended batch makes a new one, whose `size_bytes` are only those that it adds
+    first_version: str = ""  # its ID
+    previous_version: str | None = None
+    new_from: int = 0  # the first sample of the latest batch
+    batch_digest: str | None = None  # as `protocol/label_digests.py` defines it
 
 
 class CohortChange(RequestBody):
@@ -262,6 +284,12 @@ class Upload(ResponseBody):
     cohort: CohortInfo | None = None  # set if this upload was completed already
     earlier: EarlierCohort | None = None
     namings: int | None = None  # grows whenever you give a cohort a name; pass it on to the completion
+
+
+class Seam(ResponseBody):
+    """The samples of a cohort's last chunk, unless that is full. A batch's chunks are cut after these."""
+
+    packed: str  # in base64
 
 
 class Chunks(RequestBody):
@@ -312,7 +340,7 @@ class Tallies(ResponseBody):
 class Derivation(RequestBody):
     first_chunk: Index
     rows: NumberList  # the parent's samples that make this chunk and those after it, in ascending order
-    columns: NumberList  # the parent's markers, in their new order; -1 is a marker at which all have no copy
+    columns: NumberList  # the parent's markers, in their new order. At -1 all have no copy, and at -2 no call
     swapped: NumberList  # the places among `columns` of the markers that are to count their other allele
 
 
@@ -396,6 +424,12 @@ class Submission(RequestBody):
     pcs: int | None = Field(default=None, ge=1, le=MOST_COMPONENTS, description="For PCA; by default 10.")
     train: NumberList | None = None  # for PCA: the samples that define the components; by default all
     max_passes: int | None = Field(default=None, ge=1, le=10_000, description="For PCA; by default 500.")
+    new_from: list[Index] | None = Field(
+        default=None,
+        min_length=1,
+        max_length=2,
+        description="For kinship: each cohort's first new sample. Only pairs with a new sample are kept.",
+    )
     missing: Literal["refuse", "pairwise"] = "refuse"
     # Kinship: accept cohorts with markers on X, Y or MT, and count those. The gain was not measured. It is
     # off since they bias kinship. Turn it on if those codes are autosomes in your species. See
@@ -447,6 +481,9 @@ class TileCounts(ResponseBody):
     decoded: int  # from other replies, because their own were late
     repeated: int  # multiplied a second time
     archived: int  # in the store; the other checked tiles are on the workers' disks
+    adopted: int = Field(
+        default=0, exclude_if=lambda tiles: not tiles
+    )  # without a newcomer, and not computed
 
 
 class JobInfo(ResponseBody):
@@ -535,6 +572,9 @@ class Manifest(Outline):
     row_digest: str | None = None  # of the rows' IDs, from when they were uploaded
     column_digest: str | None = None
     same_as: dict[str, str] = {}  # in a compact manifest: for each list of IDs that is left out, an equal one
+    in_blocks: list[
+        str
+    ] = []  # lists of IDs that were left out on request, since they can be fetched in blocks
     ids_omitted: bool = False  # on request. The provenance then lacks the cohorts' files and filters
 
     def expanded(self) -> "Manifest":
@@ -625,6 +665,7 @@ class StoredItem(ResponseBody):
 class WorkerInfo(ResponseBody):
     name: str
     machine: str
+    rack: str = ""  # the machine, if it names none
     pid: int  # on that machine
     state: WorkerState
     quarantined: str | None  # why

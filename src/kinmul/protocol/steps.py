@@ -4,6 +4,8 @@ Its owner asks a few *leaders*, on different machines, each to run the whole ana
 *holders* for their shares' products. Every message states all that is wanted, so any may be repeated.
 """
 
+from typing import NamedTuple
+
 import msgspec
 
 from kinmul.arithmetic.thin.step import Over, Plane
@@ -11,11 +13,12 @@ from kinmul.planning.plan import CohortFacts, Plan
 from kinmul.protocol.tasks import Address, Message
 from kinmul.protocol.tiles import VerifiedTile
 
+LEAST_PROTOCOL = 18  # earlier nodes have other messages, and would not heed an analysis's version
 ORPHAN_S = 30.0  # for which a leader goes on without an owner, so that the next one finds the work done
 
 
 class Crew(Message, frozen=True):
-    holders: tuple[Address, ...]  # by coding group, and then by point
+    holders: tuple[Address, ...]  # by coding group, and then by point and part
     reserve: tuple[Address, ...] = ()  # who stand in for holders that do not answer
 
 
@@ -30,12 +33,24 @@ class Lead(Message, frozen=True):
     tiles: tuple[int, ...]
     hold_s: float  # for which the answer may wait for the job's end
     absent: tuple[str, ...] = ()  # those of the crew that are down or quarantined
+    helpers: tuple[Address, ...] = ()  # who sketches the rows of each raw slot for this leader, if anybody
 
 
 class Dismiss(Message, frozen=True):
     """The job has ended, so drop its analysis and its shares."""
 
     job: str
+
+
+class Span(NamedTuple):
+    """A row of the job's timeline."""
+
+    worker: str
+    kind: str
+    step: int
+    start_s: float
+    end_s: float
+    outcome: str
 
 
 class Led(Message, frozen=True):
@@ -51,6 +66,7 @@ class Led(Message, frozen=True):
     no_answer: str = ""  # why the analysis has none
     trouble: str = ""  # why this worker could not go on. It starts afresh if it is asked again
     is_error: bool = False  # and not merely something that did not answer
+    spans: tuple[Span, ...] = ()  # since it last said any. Their times count from now
 
 
 class ShareName(Message, frozen=True):
@@ -60,10 +76,28 @@ class ShareName(Message, frozen=True):
     point: int
     over: Over
     planes: tuple[Plane, ...]
+    part: tuple[int, int] = (0, 1)  # of the block's outputs: which, and of how many
+    is_traded: bool = False  # it may be made of neighbours' slices, which no hash vouches for
 
 
-class Ask(Message, frozen=True):
-    """Multiply this share, which you make if you lack it, by the thin matrix that has this checksum."""
+class Neighbour(Message, frozen=True):
+    """The holder of a raw slot, with the samples that it reads."""
+
+    address: Address
+    rows: tuple[int, int]
+
+
+class Prepare(Message, frozen=True, tag=True):
+    """Make these shares unless you have them, and keep them."""
+
+    job: str
+    rank: float
+    shares: tuple[ShareName, ...]
+    neighbours: tuple[Neighbour, ...] = ()  # all of the band's, if a share is traded
+
+
+class Ask(Message, frozen=True, tag=True):
+    """Multiply this share, which you make if you lack it, by a thin matrix."""
 
     job: str
     rank: float
@@ -71,6 +105,38 @@ class Ask(Message, frozen=True):
     step: int
     share: ShareName
     columns: int
-    checksum: str
-    relay: Address | None = None  # another holder that will have the thin matrix, to spare the leader's link
-    thin: bytes | None = None  # if it is small
+    pieces: tuple[bytes, ...]  # the checksums of the thin matrix's pieces
+    sources: tuple[Address, ...] = ()  # who will have them, to be asked in turn. The last is the leader
+    thin: bytes | None = None  # all of it, if it is small
+
+
+class Fetch(Message, frozen=True, tag=True):
+    """Send the piece of a thin matrix that has this checksum, as soon as you have it."""
+
+    job: str
+    piece: bytes
+
+
+class MakeSketch(Message, frozen=True, tag=True):
+    """Make these rows' part of a band's sketch. `check/thin.py` explains the last two fields."""
+
+    job: str
+    rank: float
+    cohort: CohortFacts
+    band_start: int
+    rows: tuple[int, int]
+    tasks: tuple[tuple[str, str], ...]
+    seed: bytes
+
+
+class Slice(Message, frozen=True, tag=True):
+    """Send these spans of bytes of these packed rows: the first span of every row, then the next."""
+
+    job: str
+    rank: float
+    cohort: CohortFacts
+    rows: tuple[int, int]
+    columns: tuple[tuple[int, int], ...]
+
+
+Wish = Prepare | Ask | Fetch | MakeSketch | Slice

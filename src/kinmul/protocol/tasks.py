@@ -17,10 +17,11 @@ from kinmul.planning.plan import CohortFacts, Plan
 from kinmul.protocol.tiles import Holding, Release
 
 # Nodes work together if theirs differ by at most one. docs/developing.md says when to raise it, and how far.
-PROTOCOL = 17
+PROTOCOL = 18
 
 DECODED = -1  # in place of a point, for a tile that was decoded
 COMING_S = 40.0  # after which a task stops waiting for a piece that its source says is coming
+IDLE_TIME = 10**9  # a product with this priority or more gives way to every other task, of any job
 PROBE_S, PROBES_AT_ONCE = 5.0, 64  # for each worker that a `Probe` lists
 
 
@@ -98,6 +99,13 @@ class Probe(Message, frozen=True, tag=True):
 Task = Multiply | Decode | Check | Audit
 
 
+def passes_a_straggler(plan: Plan, task: Task | Probe) -> bool:
+    """A grid's parity or decode. The job's owner has the next step to order as soon as it has ended."""
+    if isinstance(task, Multiply):
+        return task.priority >= IDLE_TIME and task.point >= plan.needed
+    return plan.systematic and isinstance(task, Decode)
+
+
 def slots_named(tasks: Iterable[Task | Probe]) -> set[int]:
     """Those of the workers that these tasks fetch from."""
     slots: set[int] = set()
@@ -150,6 +158,7 @@ class Address(Message, frozen=True):
     name: str
     host: str
     port: int
+    rack: str = ""  # only in the list of the pool, where it spreads each chunk's homes
 
 
 class JobAssignment(Message, frozen=True):
@@ -172,7 +181,7 @@ class Assignment(Message, frozen=True):
     jobs: tuple[JobAssignment, ...]
     releases: tuple[Release, ...] = ()  # if these are lost, the tiles go when the whole table is archived
     pool: bytes = b""  # encoded `PoolChanges`, if this worker's list is behind; it decides chunks' homes
-    absent: tuple[Address, ...] = ()  # workers that do not answer, which are not asked for inputs
+    absent: tuple[Address, ...] = ()  # workers that are down or unwell, which are asked last for inputs
 
 
 class Load(Message, frozen=True):
@@ -194,14 +203,14 @@ class Report(Message, frozen=True):
 
 
 class Confirm(Message, frozen=True):
-    """Test a staged chunk, put it beyond the reach of the upload's URLs, and keep it for the pool."""
+    """Test a chunk of an upload, store it under the upload's prefix, and keep it for the pool."""
 
     cohort: str
     samples: int  # of the whole cohort
     markers: int
     index: int
     digest: str
-    earlier: str = ""  # a cohort of the same user's to take the chunk from, if it is not staged
+    earlier: str = ""  # a cohort of the same user's to take the chunk from, if it was not sent
     second: bool = False  # another worker has done that, so only count its calls again
 
 
@@ -225,7 +234,7 @@ class CountCalls(Message, frozen=True):
 class Derive(Message, frozen=True):
     """Make a chunk of an upload from these samples and markers of its parent.
 
-    The answer is its digest, a space, and its receipt (`protocol/receipts.py`).
+    The answer is its digest, its receipt (`protocol/receipts.py`) and its `Counts`, with spaces between them.
     """
 
     upload: str
@@ -234,7 +243,7 @@ class Derive(Message, frozen=True):
     rows: bytes
     columns: bytes
     swapped: bytes  # the places among `columns` of the markers that are to count their other allele
-    stage_if: tuple[bytes, ...] = ()  # what other workers have answered
+    store_if: tuple[bytes, ...] = msgspec.field(default=(), name="stage_if")  # what others have answered
 
 
 class Adopt(Message, frozen=True):

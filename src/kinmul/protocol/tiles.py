@@ -66,6 +66,7 @@ class TileAt(msgspec.Struct, frozen=True):
     size: int
     segment: tuple[str, int]  # the digest of its file on a worker, and where it begins in that
     object: tuple[str, int]  # the same in the store
+    source: str = ""  # the table under whose prefix that lies, if it is another
 
 
 class Select(msgspec.Struct, frozen=True):

@@ -56,7 +56,7 @@ def cut(plan: Plan, region: Listing, threads: int, sizes: Sizes) -> list[Stripe]
             share = max(sizes.least, (len(region) - start) * plan.needed // (BATCH_SHARE * plan.workers))
             size = min(end - start, most, max(threads, min(share, most) // threads * threads))
         else:
-            size = min(most, -(-(len(region) - end) // rounds))
+            size = min(most, -(-(len(region) - end) // rounds) if plan.needed == 1 else threads)
         batches += (_batch(plan, each) for each in _alike(region[start : start + size]))
         start += size
     return batches

@@ -29,6 +29,13 @@ class WorkerUp:
 
 
 @dataclass(frozen=True, slots=True)
+class WorkerSilent:
+    """It has not answered for a moment. That is too short to take it for down."""
+
+    name: str
+
+
+@dataclass(frozen=True, slots=True)
 class WorkerDown:
     name: str
     for_good: bool = False  # all that it held is gone, as after a restart
@@ -52,7 +59,7 @@ class TimePassed:
     lag_s: float = 0  # by which a busy coordinator or driver makes a task look longer
 
 
-Event = PoolSeen | Outranked | WorkerUp | WorkerDown | WorkerReleased | TaskEnded | TimePassed
+Event = PoolSeen | Outranked | WorkerUp | WorkerSilent | WorkerDown | WorkerReleased | TaskEnded | TimePassed
 
 
 @dataclass(slots=True)

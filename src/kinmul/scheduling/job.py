@@ -5,7 +5,6 @@ workers that it touched. `products` and `tiles` then give them whatever tasks th
 """
 
 import math
-from collections import Counter
 from collections.abc import Collection, Iterable, Sequence
 from functools import cache, partial
 
@@ -13,9 +12,10 @@ from msgspec.structs import replace
 
 from kinmul.planning import costs
 from kinmul.planning.layout import has_room
-from kinmul.planning.memory import LARGEST_SEGMENT, largest_batch, replies_held, tiles_that_fit
+from kinmul.planning.memory import LARGEST_SEGMENT, largest_batch, tiles_that_fit
 from kinmul.planning.plan import Plan
 from kinmul.planning.pool import WorkerView
+from kinmul.planning.topology import Topology
 from kinmul.protocol.tasks import Check, Decode, Multiply, Outcome, Probe, Task
 from kinmul.scheduling.batching import Sizes
 from kinmul.scheduling.events import (
@@ -27,8 +27,11 @@ from kinmul.scheduling.events import (
     TimePassed,
     WorkerDown,
     WorkerReleased,
+    WorkerSilent,
     WorkerUp,
 )
+from kinmul.scheduling.health import Health
+from kinmul.scheduling.policies.covering import Covering
 from kinmul.scheduling.policies.groups import Groups
 from kinmul.scheduling.policies.judging import Judging
 from kinmul.scheduling.policies.lateness import Lateness
@@ -36,17 +39,14 @@ from kinmul.scheduling.policies.links import Links
 from kinmul.scheduling.policies.probing import Probing
 from kinmul.scheduling.policies.products import Products
 from kinmul.scheduling.policies.tiles import Tiles
+from kinmul.scheduling.policies.troubles import Troubles
 from kinmul.scheduling.state import DEEPEST_QUEUE, JobState, Run, RunState, Slot, SlotState, Stripe, TileState
 
-REST_S = 1.0  # for a worker whose task ended in an error
-LONGEST_REST_S = 32.0  # the rest doubles for as long as it fails while others get tiles done
-# A job fails once it has met nothing but errors, this many for this long, on several machines.
-FATAL_ERRORS, FATAL_AFTER_S = 10, 15.0
 # A worker gathers outcomes for this share of the job's remaining time, so a job costs it a few reports.
 REPORT_SHARE, LONGEST_REPORT_DELAY_S = 0.12, 1.0
-RELIEF_AFTER = 4  # times as long as a check takes. A spare that keeps up has at most so many in its queue
 LONGEST_BATCH_S = 2.0  # about what a lost task costs
 OWNER_SHARE = 0.1  # of its core, that a long job should leave its owner to need. It has other jobs too
+HURRY_S = 10.0  # a job with more time left can wait to hear whether a silent worker is down
 ROUND_TRIP_S = 0.06  # from a report to the next assignment, when the driver is busy
 
 
@@ -61,48 +61,42 @@ class JobScheduler:
         now: float,
         *,
         machines: Collection[str] = (),
-        misheard: dict[str, list[str]] | None = None,
+        health: Health | None = None,
         first_task: int = 0,
         lost: Sequence[Sequence[int]] = (),
         segment_bytes: int = LARGEST_SEGMENT,
     ) -> None:
         """`pool` must have a live worker. `machines` are as in `PoolSeen`.
 
-        Jobs share `misheard`: the machines whose tiles each checker has found damaged since it passed one.
+        Jobs share `health`, and add to it what they find out.
         `lost` has the tiles of each segment that is to be made again. No other takes over `segment_bytes`.
         """
         self.id, self.epoch, self.plan = job_id, epoch, plan
-        self.state = state = JobState(plan, now, first_task)
+        live = [worker for worker in pool if worker.live]
+        typical = sorted(live, key=lambda worker: worker.rate)[(len(live) - 1) // 2]
+        self.state = state = JobState(plan, typical, now, first_task)
         self.quarantined: dict[str, str] = {}  # all that it has ever accused, and why
         self.cpu_s: dict[str, float] = {}
-        self.failure: str | None = None
-        self._errors: Counter[Slot] = Counter()
-        self._first_error = 0.0
-        self._trouble: str | None = None
-        self._rests: dict[
-            str, tuple[float, int]
-        ] = {}  # each worker's last, and the tiles that were left then
         self._outside: list[WorkerView] = []  # the pool's live workers that had no slot when it was last seen
         self._stalled: dict[Stripe, None] = {}  # they lack a worker, and are tried again as time passes
-        live = [worker for worker in pool if worker.live]
         timing = costs.timing(plan, live)
         self._product_s, state.spare_slowness = timing.product_s, costs.spare_slowness(plan, timing)
-        self._check_s, state.all_check = timing.check_s, costs.outruns_spares(plan, timing)
+        state.all_check = costs.outruns_spares(plan, timing)
         self._lateness = Lateness(state, 2 * timing.product_s, 2 * timing.check_s, 2 * timing.first_fetch_s)
         longest_s = max(LONGEST_BATCH_S, costs.shortest_batch_s(plan) / OWNER_SHARE)
-        most = min(largest_batch(plan, live[0]), live[0].threads * max(1, int(longest_s / timing.product_s)))
+        most = min(largest_batch(plan, typical), typical.threads * max(1, int(longest_s / timing.product_s)))
         if plan.reducer.minimum is None:
             most = min(most, tiles_that_fit(plan, segment_bytes))
-        window = max(replies_held(plan, live[0]), 2 * most)
-        self._products = Products(state, window, most, segment_bytes)
-        self._rounds_in_hand = min(DEEPEST_QUEUE, window / live[0].threads) / 2  # with as many on their way
-        stripe_s = timing.product_s / live[0].threads
+        self._products = Products(state, most, segment_bytes)
+        stripe_s = timing.product_s / typical.threads
         sizes = Sizes(least=int(costs.shortest_batch_s(plan) / stripe_s), most=most)
         self._groups = Groups(state, self._products, stripe_s, 2 * timing.first_fetch_s, sizes)
         self._tiles = Tiles(state)
+        self._covering = Covering(state, self._products, self._tiles)
         self._links = Links(state)
         self._probing = Probing(state)
-        self._judging = Judging(state, self._tiles, self._links, {} if misheard is None else misheard)
+        self._judging = Judging(state, self._tiles, self._links, health := health or Health())
+        self._troubles = Troubles(state, health, self._lateness.hung)
         self._has_room = cache(partial(has_room, plan))
         roomy = [worker for worker in pool if self._has_room(worker.memory_bytes)]
         self._groups.form(roomy if any(worker.live for worker in roomy) else pool, done, lost)
@@ -123,6 +117,9 @@ class JobScheduler:
                     self._see(workers, machines)
                 case Outranked(ahead_s):
                     self._lateness.allow_for(ahead_s)
+                case WorkerSilent(name) if self.remaining_s < HURRY_S:
+                    self._lateness.give_up_on_all(state.by_name[name])
+                    self._groups.relieve(state.by_name[name])
                 case WorkerDown(name, for_good):
                     self._worker_down(state.by_name[name], for_good)
                 case WorkerUp(name) if state.by_name[name].state is SlotState.DOWN:
@@ -134,6 +131,8 @@ class JobScheduler:
             self._groups.fill_vacancies()
         self._hand_out_tasks()
         self._abandon_dropped()
+        if self.finished and state.instructions.commit:
+            self._troubles.job_ended()
         state.instructions.send.update(slot.name for slot in reporters if slot.newest > slot.sent_up_to)
         instructions, state.instructions = state.instructions, Instructions()
         for slot in map(state.by_name.__getitem__, instructions.send):
@@ -152,11 +151,13 @@ class JobScheduler:
         its last products left may wait longer, since their checkers report them too.
         """
         delay_s = min(LONGEST_REPORT_DELAY_S, REPORT_SHARE * self.remaining_s)
-        delay_s = min(delay_s, max(self._rounds_in_hand * self._product_s, costs.shortest_batch_s(self.plan)))
         slot = self.state.by_name.get(name or "")
+        in_hand_s = self._products.rounds_in_hand(slot.group if slot else None) * self._product_s
+        delay_s = min(delay_s, max(in_hand_s, costs.shortest_batch_s(self.plan)))
         if (
             slot
             and self.plan.systematic
+            and slot.queued
             and not slot.tile_tasks
             and slot.group
             and not slot.group.backlog(self.plan.needed)
@@ -169,6 +170,10 @@ class JobScheduler:
         return not self.state.stripes
 
     @property
+    def failure(self) -> str | None:
+        return self._troubles.failure
+
+    @property
     def stripes_done(self) -> int:
         return max(0, self.plan.stripe_count - self.state.stripes_left)
 
@@ -179,7 +184,7 @@ class JobScheduler:
             self.state.tiles_left if self.plan.systematic else len(self.state.stripes) * self.plan.needed
         )
         slots = self.state.slots
-        return products * self._product_s / (len(slots) * slots[0].threads)
+        return products * self._product_s / (len(slots) * self.state.typical.threads)
 
     @property
     def waiting_for(self) -> str | None:
@@ -189,7 +194,7 @@ class JobScheduler:
             return None
         if not up:
             return f"workers: none of its {len(slots)} is answering, and the pool has no others"
-        if not self._trouble and all(map(self.state.has_room_for_tile_task, slots)):
+        if not self._troubles.latest and all(map(self.state.has_room_for_tile_task, slots)):
             for tile in (tile for stripe in self._stalled for tile in stripe.tiles.values()):
                 if tile.state is TileState.DISPUTED:
                     return f"a worker on another machine, to settle why tile {tile.index} failed its check"
@@ -198,7 +203,7 @@ class JobScheduler:
                     return "a worker on another machine, to check what has been computed"
         if sum(slot.answers for slot in slots) < self.plan.needed and not self.state.obstacle:
             return f"workers: a stripe takes {self.plan.needed}; the {up} that answer share its points"
-        return self.state.obstacle or self._trouble
+        return self.state.obstacle or self._troubles.latest
 
     def _see(self, pool: Iterable[WorkerView], remembered: Collection[str]) -> None:
         state = self.state
@@ -207,8 +212,10 @@ class JobScheduler:
         # A slot keeps its place for ever, but its machine stops counting when an administrator forgets it.
         slots = (slot for slot in state.slots if slot.answers or not remembered)
         machines = {*remembered, *(worker.machine for worker in pool), *(slot.machine for slot in slots)}
-        was_one, state.machines = state.on_one_machine, machines
-        if was_one != state.on_one_machine:  # who counts as independent has changed
+        was_one, state.topology = state.topology.on_one_machine, Topology(frozenset(machines))
+        racks = {each.rack for each in pool if each.live} | {slot.rack for slot in state.slots if slot.up}
+        state.several_racks = len(racks) > 1
+        if was_one != state.topology.on_one_machine:  # who counts as independent has changed
             for tile in (tile for stripe in state.stripes for tile in stripe.tiles.values()):
                 for candidate in list(tile.candidates):
                     self._tiles.discard(tile, candidate)
@@ -237,6 +244,8 @@ class JobScheduler:
                     self._do_without(slot, for_good=False)
                 else:
                     self._count_on(slot)
+            if slot.cut_off:
+                self._troubles.suspect(slot)
         return avoided
 
     def _time_passed(self, lag_s: float) -> None:
@@ -246,7 +255,6 @@ class JobScheduler:
         self._links.expire()
         self._links.changed |= self._probing.look(self._links.failing)
         self._groups.share()
-        self._tiles.relieve_checkers(RELIEF_AFTER * self._check_s + self.report_delay_s() + lag_s)
         state.unsettled.update(self._stalled)
         state.underfilled.update((slot, None) for slot in state.slots if slot.queued < slot.threads)
 
@@ -293,10 +301,10 @@ class JobScheduler:
             return  # a repeated report, or a task that was cancelled
         self._count(run, outcome.cpu_s)
         if outcome.status in ("unavailable", "error"):
-            self._note_trouble(slot, outcome)
+            self._troubles.note(slot, outcome)
             self.state.fail(run)
         elif outcome.status == "done":
-            self._lateness.observe(run)
+            self._lateness.observe(run, outcome.wall_s)
         if isinstance(run.task, Multiply):
             self._product_ended(run, outcome)
             return
@@ -321,7 +329,7 @@ class JobScheduler:
             return
         self.state.finish(run)
         if run.point < self.plan.needed and outcome.wall_s and run.slot.state is SlotState.PROMPT:
-            self._product_s += (outcome.wall_s / run.stripe.size - self._product_s) * min(
+            self._product_s += (outcome.wall_s * run.slot.speed / run.stripe.size - self._product_s) * min(
                 0.5, run.stripe.size / 16
             )
 
@@ -333,7 +341,7 @@ class JobScheduler:
         for each in (*(run.needs if len(run.needs) == self.plan.needed else ()), run):
             if each.state not in (RunState.FINISHED, RunState.DROPPED):
                 self._count(each, cpu_s if each is run else 0)
-                self._lateness.observe(each)
+                self._lateness.observe(each, cpu_s if each is run else 0)
                 self.state.finish(each)
 
     def _count(self, run: Run, cpu_s: float) -> None:
@@ -345,28 +353,29 @@ class JobScheduler:
             if slot.state is not SlotState.QUARANTINED:
                 slot.state, self.quarantined[slot.name] = SlotState.QUARANTINED, reason
                 self._worker_down(slot, for_good=True)
-                if self._errors.pop(slot, 0):  # what it reported says nothing about the job
-                    self._trouble = None
+                self._troubles.quarantined(slot)
                 self.state.instructions.quarantine.append((slot.name, reason))
         self._judging.accused.clear()
 
     def _hand_out_tasks(self) -> None:
         state = self.state
         if state.instructions.commit:
-            self._errors.clear()
-            self._trouble = state.obstacle = None
+            self._troubles.verified(
+                {state.by_name[n] for each in state.instructions.commit for n in each.holders}
+            )
+            state.obstacle = None
             self._lateness.hung.clear()
             for each in state.instructions.commit:
                 self._products.note_size(each)
-            for name in (name for tile in state.instructions.commit for name in tile.holders):
-                self._rests.pop(name, None)
         ahead_s = self.report_delay_s() + ROUND_TRIP_S
         self._products.depth = min(DEEPEST_QUEUE, 1 + math.ceil(ahead_s / self._product_s))
         while state.underfilled or state.unsettled:
+            touched = [slot.group for slot in state.underfilled] + [each.group for each in state.unsettled]
             self._products.deal()
             for stripe in list(state.unsettled):
                 self._settle(stripe)
                 del state.unsettled[stripe]
+            self._covering.cover(filter(None, dict.fromkeys(touched)))
 
     def _abandon_dropped(self) -> None:
         """Only once the stripes are settled: until then, a check could still accept a dropped run's tile."""
@@ -375,6 +384,7 @@ class JobScheduler:
             raw_tile = isinstance(run.task, Multiply) and plan.systematic and run.point < plan.needed
             if (raw_tile or isinstance(run.task, Decode | Check)) and not run.copy_counts:
                 state.instructions.abandon.append((run.slot.name, run.task.id))
+                self._troubles.went_unused(run)
         state.dropped.clear()
 
     def _settle(self, stripe: Stripe) -> None:
@@ -383,41 +393,3 @@ class JobScheduler:
             self._tiles.forget_lost(tile)
         if stripe.tiles and not all([self._products.repeat_lost(stripe), self._tiles.staff(stripe)]):
             self._stalled[stripe] = None
-
-    def _note_trouble(self, slot: Slot, outcome: Outcome) -> None:
-        now = self.state.now
-        rest_s, tiles_left = self._rests.get(slot.name, (REST_S, 0))
-        if self.state.tiles_left < tiles_left and now >= slot.resting_until:
-            rest_s = min(2 * rest_s, LONGEST_REST_S)
-        self._rests[slot.name] = rest_s, self.state.tiles_left
-        slot.resting_until = now + rest_s
-        self._trouble, self.state.obstacle = outcome.detail, None  # the report gives the later of the two
-        if outcome.status == "error":
-            if not self._errors:
-                self._first_error = now
-            self._errors[slot] += 1
-            lasting = self._errors.total() >= FATAL_ERRORS and now - self._first_error > FATAL_AFTER_S
-            if lasting and self._is_the_jobs_fault():
-                self.failure = outcome.detail
-
-    def _is_the_jobs_fault(self) -> bool:
-        """Not if one machine would explain the errors, or as many as the code can spare while two remain.
-
-        Nor while another worker is at a task, which may take long or wait behind other jobs.
-        """
-        state, plan, erring = self.state, self.plan, self._errors
-        spared = min(plan.workers - plan.needed, len(state.slots) - 1)
-        several = len(erring) >= min(3, plan.workers - 1) and len(erring) > spared
-        usable = len(state.reserve) + sum(slot.state is not SlotState.QUARANTINED for slot in state.slots)
-        only_checker = state.on_one_machine and usable <= 2  # then no second worker can meet a check's error
-        if not several or (len(set(map(state.domain, erring))) < 2 and not only_checker):
-            return False
-        others = [s for s in state.slots if s.up and s not in erring and s not in self._lateness.hung]
-        sick = set(map(state.domain, erring))
-        if (
-            len(sick) <= spared
-            and len({*map(state.domain, others), *map(state.domain, state.reserve)} - sick) > 1
-        ):
-            return False
-        runs = (run for slot in others for run in (*slot.products.values(), *slot.tile_tasks.values()))
-        return all(run.state is RunState.WAITING for run in runs)

@@ -1,5 +1,7 @@
 """Dividing a table among coding groups, so that each reads few rows of either cohort."""
 
+from collections.abc import Sequence
+
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
@@ -7,9 +9,13 @@ Numbers = NDArray[np.int64]
 
 
 def divide(
-    corners: ArrayLike, parts: int, work: NDArray[np.floating] | None = None, together: int = 1
+    corners: ArrayLike,
+    parts: int,
+    work: NDArray[np.floating] | None = None,
+    together: int = 1,
+    shares: Sequence[float] = (),
 ) -> list[Numbers]:
-    """Compact regions of equal work, by cutting across the longer side again and again.
+    """Compact regions with these shares of the work, or equal ones. Each cut is across the longer side.
 
     Each stripe is given as its first row and first column in the table, and the number to return it by.
     Each run of `together` regions is compact too.
@@ -19,8 +25,9 @@ def divide(
     weights = np.ones(len(numbers)) if work is None else work
     in_first = np.zeros(len(numbers), bool)
 
-    def halve(by_row: Numbers, by_column: Numbers, parts: int) -> list[Numbers]:
+    def halve(by_row: Numbers, by_column: Numbers, shares: Sequence[float]) -> list[Numbers]:
         """Both list the same stripes, in the two orders, so nothing is sorted again."""
+        parts = len(shares)
         if not len(by_row):
             return [by_row] * parts
         if parts == 1:
@@ -32,16 +39,17 @@ def divide(
         units = -(-parts // unit)
         first = units // (3 if units % 2 and not units % 3 else 2) * unit
         so_far = np.cumsum(weights[ordered])
-        cut = int(np.searchsorted(so_far - weights[ordered] / 2, so_far[-1] * first / parts, "right"))
+        wanted = so_far[-1] * sum(shares[:first]) / sum(shares)
+        cut = int(np.searchsorted(so_far - weights[ordered] / 2, wanted, "right"))
         if len(ordered) >= parts:  # no group goes without
             cut = min(max(cut, first), len(ordered) - parts + first)
         in_first[ordered[:cut]], in_first[ordered[cut:]] = True, False
         down, across = in_first[by_row], in_first[by_column]
         rest = by_row[~down], by_column[~across]
-        return halve(by_row[down], by_column[across], first) + halve(*rest, parts - first)
+        return halve(by_row[down], by_column[across], shares[:first]) + halve(*rest, shares[first:])
 
     by_column = np.lexsort((rows, columns))
-    return halve(by_column[np.argsort(rows[by_column], kind="stable")], by_column, parts)
+    return halve(by_column[np.argsort(rows[by_column], kind="stable")], by_column, shares or [1] * parts)
 
 
 def _outwards(rows: Numbers, columns: Numbers) -> Numbers:

@@ -15,9 +15,11 @@ from enum import Enum, auto
 import numpy as np
 from numpy.typing import NDArray
 
+from kinmul.planning.memory import replies_held
 from kinmul.planning.plan import Plan
-from kinmul.planning.pool import WorkerView
-from kinmul.protocol.tasks import DECODED, Multiply, Probe, Source, Task
+from kinmul.planning.pool import ALIKE, WorkerView
+from kinmul.planning.topology import Topology, rack_of
+from kinmul.protocol.tasks import DECODED, IDLE_TIME, Multiply, Probe, Source, Task
 from kinmul.scheduling.events import Instructions
 from kinmul.scheduling.fairness import NOTICEABLE_S
 from kinmul.scheduling.verdicts import Verdicts
@@ -73,6 +75,9 @@ class Slot:
     machine: str
     threads: int
     state: SlotState
+    rack: str = ""
+    speed: float = 1  # of each thread, beside those of the job's typical worker
+    window: int = 0  # the unverified replies that it has memory for
     group: "Group | None" = None
     point: int | None = None
     side: str = ""  # of a network partition
@@ -85,7 +90,7 @@ class Slot:
     warm: bool = False  # it has finished a task, and so has fetched its first inputs
     products: dict[int, "Run"] = field(default_factory=dict)  # unfinished, by task ID
     tile_tasks: dict[int, "Run"] = field(default_factory=dict)  # decoding, checking and auditing
-    queued: int = 0  # the stripes of those products
+    queued: int = 0  # the stripes of those products, without what it does in idle time
     reviewing: int = 0  # the tiles of those other tasks
     reviewed: int = 0  # the tiles of all such tasks that it was ever given
     held: dict[int, "Run"] = field(default_factory=dict)  # finished, and still needed
@@ -93,6 +98,11 @@ class Slot:
     failures: int = 0  # of its own, in any stripe, since it last synced a tile. A hung task counts double
     failed_at: float = 0
     stuck: bool = False  # one of its tasks has long been late
+
+    @property
+    def power(self) -> float:
+        """The products that it makes while a typical thread makes one."""
+        return self.threads * self.speed
 
     @property
     def failing(self) -> bool:
@@ -138,6 +148,10 @@ class Run:
     @property
     def point(self) -> int:
         return self.task.point if isinstance(self.task, Multiply) else DECODED
+
+    @property
+    def in_idle_time(self) -> bool:
+        return isinstance(self.task, Multiply) and self.task.priority >= IDLE_TIME
 
     @property
     def source(self) -> Source:
@@ -226,17 +240,21 @@ class Group:
 
     members: list[Slot | None]
     queues: list[deque[Stripe]]
+    parity: dict[int, deque[Stripe]] = field(default_factory=dict)  # likewise, for idle time
+    dealt: dict[Stripe, None] = field(default_factory=dict)  # at some point. It may still list verified ones
+    threads: int = 1  # of its middling member, for which its batches are cut
+    pace: float = 1  # that member's power
 
     def backlog(self, needed: int) -> int:
         """Products that have yet to be dealt, without parity, which nothing has to wait for."""
         return sum(map(size_of, self.queues[:needed]))
 
+    @property
+    def is_through(self) -> bool:
+        return not any(stripe.tiles for stripe in itertools.chain(self.dealt, *self.queues))
+
     def present(self, first: int = 0) -> list[Slot]:
         return [slot for slot in self.members[first:] if slot and slot.up]
-
-    @property
-    def threads(self) -> int:
-        return max((slot.threads for slot in self.present()), default=1)
 
     @property
     def ahead_s(self) -> float:
@@ -244,14 +262,20 @@ class Group:
         return statistics.median_low([slot.ahead_s for slot in self.present()] or [0])
 
     def assign(self, slot: Slot, point: int) -> None:
+        if slot.group and slot.point is not None:
+            slot.group.members[slot.point] = None
         if former := self.members[point]:
             former.group = former.point = None
         self.members[point], slot.group, slot.point = slot, self, point
+        ranked = sorted(filter(None, self.members), key=lambda each: each.power)
+        self.threads, self.pace = (middling := ranked[(len(ranked) - 1) // 2]).threads, middling.power
 
 
 class JobState:
-    def __init__(self, plan: Plan, now: float, first_task: int = 0) -> None:
+    def __init__(self, plan: Plan, typical: WorkerView, now: float, first_task: int = 0) -> None:
         self.plan = plan
+        self.typical = typical
+        self.issued = 0  # tasks
         self.now = self._began = now
         self.slots: list[Slot] = []
         self.by_name: dict[str, Slot] = {}
@@ -260,7 +284,8 @@ class JobState:
         self.stripes_left = self.tiles_left = 0  # of the plan's
         self.spare_slowness = 1.0  # how many times as long a grid's spare takes for a product
         self.all_check = False  # the spares could not check all that the grid makes
-        self.machines: set[str] = set()  # of the whole pool, answering or not, and those that have left
+        self.topology = Topology()
+        self.several_racks = False  # that have live workers, and some of which were named
         self.reserve: list[WorkerView] = []  # the pool's live workers that have no slot
         self.unsettled: dict[Stripe, None] = {}  # those that may lack a task, in order
         self.underfilled: dict[Slot, None] = {}  # those that may have room for a product
@@ -269,10 +294,6 @@ class JobState:
         self.dropped: list[Run] = []  # since the last instructions
         self.timeline: list[tuple[str, str, int, float, float, str]] = []  # its owner takes the rows away
         self._ids = itertools.count(first_task)
-
-    @property
-    def on_one_machine(self) -> bool:
-        return len(self.machines) == 1
 
     def open(self, stripes: Iterable[Stripe]) -> None:
         for stripe in stripes:
@@ -287,8 +308,11 @@ class JobState:
         self.stripes.update((stripe, None) for stripe in new if stripe.tiles)
 
     def domain(self, worker: Slot | WorkerView) -> str:
-        """Workers with the same one fail together."""
-        return worker.name if self.on_one_machine else worker.machine
+        return self.topology.domain(worker)
+
+    def outlasts(self, worker: Slot | WorkerView, maker: Slot) -> bool:
+        """Whether its copy of a segment would survive the loss of the maker's rack, if any copy could."""
+        return not self.several_racks or rack_of(worker) != rack_of(maker)
 
     def strike(self, run: Run) -> None:
         """This run has failed, or has hung, or its result was of no use to the worker that came for it."""
@@ -350,7 +374,8 @@ class JobState:
 
     def has_room_to_repeat(self, slot: Slot) -> bool:
         """Beside its own products, a worker may be given as many of a colleague that has failed."""
-        return slot.queued < 2 * DEEPEST_QUEUE * slot.threads
+        parity = size_of(run.stripe for run in slot.products.values() if run.in_idle_time)
+        return slot.queued < 2 * DEEPEST_QUEUE * slot.threads - parity
 
     def has_room_for_tile_task(self, slot: Slot) -> bool:
         """Whether a worker is under its limit of decodes, checks and audits.
@@ -368,8 +393,10 @@ class JobState:
 
     def enlist(self, worker: WorkerView) -> Slot:
         state = SlotState.LAGGING if worker.slow else SlotState.PROMPT
-        slot = Slot(len(self.slots), worker.name, worker.machine, worker.threads, state)
+        slot = Slot(len(self.slots), worker.name, worker.machine, worker.threads, state, worker.rack)
         slot.ahead_s, slot.side = worker.backlog_s, worker.side
+        speed = worker.rate / worker.cores * self.typical.cores / self.typical.rate
+        slot.speed, slot.window = 1 if 1 / ALIKE < speed < ALIKE else speed, replies_held(self.plan, worker)
         self.slots.append(slot)
         self.by_name[slot.name] = slot
         self.instructions.enlist.append(slot.name)
@@ -378,6 +405,15 @@ class JobState:
     def recruit(self, worker: WorkerView) -> Slot:
         self.reserve.remove(worker)
         return self.enlist(worker)
+
+    def idle_outsider(self, suits: Callable[[Slot | WorkerView], bool] = lambda _: True) -> Slot | None:
+        """A prompt worker that has nothing to do, and no group that may still need it."""
+        for slot in self.slots:
+            free = not (slot.queued or slot.reviewing or slot.outranked) and slot.is_prompt(self.now)
+            if free and (slot.group is None or slot.group.is_through) and suits(slot):
+                return slot
+        idle = (each for each in self.reserve if each.idle and not each.slow and suits(each))
+        return next(map(self.recruit, idle), None)
 
     def next_id(self) -> int:
         return next(self._ids)
@@ -388,7 +424,10 @@ class JobState:
         It goes out after the worker's next report, or else when it is time for it to start.
         """
         slot, run.issued_at = run.slot, self.now
-        if not (can_wait and (slot.products or slot.tile_tasks)):
+        self.issued += 1
+        if run.stripe.group:
+            run.stripe.group.dealt[run.stripe] = None
+        if not (can_wait and (slot.queued or slot.tile_tasks)):
             self.instructions.send.add(slot.name)
         _unfinished_like(run)[run.task.id], slot.newest = run, run.task.id
         _count(run, run.stripe.size)
@@ -468,7 +507,7 @@ def _unfinished_like(run: Run) -> dict[int, Run]:
 
 def _count(run: Run, stripes: int) -> None:
     if isinstance(run.task, Multiply):
-        run.slot.queued += stripes
+        run.slot.queued += stripes * (not run.in_idle_time)
     else:
         run.slot.reviewing += stripes
         run.slot.reviewed += max(0, stripes)

@@ -4,6 +4,8 @@ Each leader checks every product itself, so its answer is right if its own machi
 answer, a failure, an accusation) must therefore come from leaders on two machines.
 """
 
+import itertools
+import operator
 from collections import Counter, defaultdict
 from collections.abc import Callable, Hashable, Sequence
 from dataclasses import dataclass, field
@@ -13,32 +15,73 @@ from msgspec.structs import replace
 from kinmul.planning.plan import Plan
 from kinmul.planning.pool import WorkerView
 from kinmul.planning.steps import LEADERS, LEADING_SHARE, leader_bytes
+from kinmul.planning.topology import Topology, spread
 from kinmul.protocol.steps import Led
 from kinmul.protocol.tiles import VerifiedTile
 from kinmul.scheduling.fairness import NOTICEABLE_S
 
-RESERVE = 12
+RESERVE = 48
 REST_S = 1.0  # after a leader's trouble, times the troubles that it has had
 PATIENCE_S = 5.0  # beside as long as the first answer took, before another leader is called to second it
 FATAL_ERRORS = 3  # on each of two machines
 
 
 def crew_order(workers: Sequence[WorkerView]) -> list[WorkerView]:
-    """The live workers, the best first. Neighbours are on different machines, as far as there are any."""
-    seen: Counter[tuple[bool, str]] = Counter()
+    """The live workers, the best first. Neighbours are on different machines and in different racks."""
+    avoided = {each for each in workers if each.slow or each.backlog_s > NOTICEABLE_S}
+    tiers = ([each for each in workers if each.live and (each in avoided) == last] for last in (False, True))
+    return [each for tier in tiers for each in spread(tier)]
 
-    def place(worker: WorkerView) -> tuple[bool, int]:
-        avoided = worker.slow or worker.backlog_s > NOTICEABLE_S
-        seen[avoided, worker.machine] += 1
-        return avoided, seen[avoided, worker.machine]
 
-    return sorted((each for each in workers if each.live), key=place)
+@dataclass(frozen=True)
+class Roles:
+    leaders: list[WorkerView]  # only if the pool can spare whole machines for them
+    holders: list[WorkerView]
+    reserve: list[WorkerView]
+    helpers: list[list[WorkerView]]  # for the leaders in the first seats: who sketches each raw slot's rows
+
+
+def choose_roles(plan: Plan, workers: Sequence[WorkerView]) -> Roles:
+    """From workers in `crew_order`. A group's holders are on different machines, as far as there are any.
+
+    A leader needs all of its machine's link. So on a large pool no holder shares that, and there is one more
+    leader, since two of three are sometimes slowed within one job.
+    """
+    machines = list({each.machine: each for each in reversed(workers)}.values())
+    leaders = sorted(machines, key=workers.index)[: LEADERS + 1]
+    free = [each for each in workers if all(each.machine != leader.machine for leader in leaders)]
+    if len(free) < plan.slots or len(machines) - len(leaders) < plan.p + 2:
+        leaders, free = [], list(workers)
+    holders: list[WorkerView] = []
+    for slot in range(plan.slots):
+        taken = {each.machine for each in holders[slot - slot % plan.workers :]}
+        unused = free or [each for each in workers if each not in holders[slot - slot % len(workers) :]]
+        holders.append(next((each for each in unused if each.machine not in taken), unused[0]))
+        free = [each for each in free if each is not holders[-1]]
+    free = free[0 if leaders else LEADERS :]
+    raw = [each for slot, each in enumerate(holders) if slot % plan.workers < plan.p]
+    helping = free if 2 * len(free) >= LEADERS * len(raw) else list(dict.fromkeys(free + holders))
+    return Roles(leaders, holders, free[:RESERVE], _helpers(raw, helping))
+
+
+def _helpers(holders: Sequence[WorkerView], workers: Sequence[WorkerView]) -> list[list[WorkerView]]:
+    """No two of a slot's helpers share a machine, or that of its holder, unless there is only one."""
+    machines = {each.machine for each in (*workers, *holders)}
+    place = operator.attrgetter("machine" if len(machines) > 1 else "name")
+    ring, taken = itertools.cycle(workers), [{place(each)} for each in holders]
+    seats: list[list[WorkerView]] = []
+    for _ in range(min(2 * LEADERS, len(set(map(place, workers))) - 1)):
+        seats.append([next(each for each in ring if place(each) not in own) for own in taken])
+        for own, each in zip(taken, seats[-1], strict=True):
+            own.add(place(each))
+    return seats
 
 
 @dataclass
 class Leader:
     worker: WorkerView
     called_at: float
+    seat: int  # no two leaders have the same at one time
     said: Led = field(default_factory=Led)
 
     @property
@@ -47,16 +90,16 @@ class Leader:
 
 
 class Leaders:
-    """One job under one owner. `domain` gives workers that may be wrong together the same name."""
+    """One job under one owner. `topology` gives the pool's as it is now."""
 
-    def __init__(self, plan: Plan, domain: Callable[[WorkerView], str]) -> None:
+    def __init__(self, plan: Plan, topology: Callable[[], Topology]) -> None:
         self.called: dict[str, Leader] = {}
         self.segments: list[VerifiedTile] | None = None  # once two have agreed on them
         self.failure: str | None = None
         self.quarantined: dict[str, str] = {}
         self.trouble = ""  # the latest
         self._least_memory = leader_bytes(plan) / LEADING_SHARE
-        self._domain = domain
+        self._topology = topology
         self._troubles: Counter[str] = Counter()
         self._rests_until: dict[str, float] = {}
         self._errors: Counter[str] = Counter()  # by domain
@@ -88,7 +131,8 @@ class Leaders:
         ):
             rested = self._rests_until.get(worker.name, now) <= now and worker.name not in self.called
             if len(new) < count and rested and self._domain(worker) not in taken:
-                self.called[worker.name] = Leader(worker, now)
+                seats = set(range(len(self.called) + 1)) - {each.seat for each in self.called.values()}
+                self.called[worker.name] = Leader(worker, now, min(seats))
                 taken.add(self._domain(worker))
                 new.append(worker.name)
         return new
@@ -99,7 +143,7 @@ class Leaders:
         for accused in said.accused:
             if leader.worker not in (accusers := self._accusers[accused]):
                 accusers.append(leader.worker)
-            if len(set(map(self._domain, accusers))) > 1:
+            if self._topology().spans_two(accusers):
                 self.quarantined.setdefault(accused, "sent a wrong product, as leaders on two machines found")
         if said.trouble:
             self._note_trouble(self.called.pop(name), now)
@@ -114,6 +158,9 @@ class Leaders:
     def disputed(self) -> bool:
         return len({each.verdict for each in self.called.values()} - {None}) > 1
 
+    def _domain(self, worker: WorkerView) -> str:
+        return self._topology().domain(worker)
+
     def _note_trouble(self, leader: Leader, now: float) -> None:
         name, self.trouble = leader.worker.name, leader.said.trouble
         self._troubles[name] += 1
@@ -125,7 +172,7 @@ class Leaders:
     def _judge(self, leader: Leader, now: float) -> None:
         ended = [each for each in self.called.values() if each.verdict is not None]
         agreed = [each for each in ended if each.verdict == leader.verdict]
-        if len({self._domain(each.worker) for each in agreed}) > 1:
+        if self._topology().spans_two(each.worker for each in agreed):
             for each in ended:
                 if each not in agreed:
                     self.quarantined.setdefault(each.worker.name, "gave another answer than two machines did")

@@ -1,4 +1,4 @@
-"""Which verdicts on a tile can be trusted, when any one machine may be wrong in everything that it does.
+"""Which verdicts can be trusted, when any one machine may be wrong in everything that it does.
 
 A machine that misreads an input makes a wrong reply, finds that reply right, and finds right replies wrong.
 So a verdict stands only if it comes from a machine that is not a suspect, or from two machines that agree.
@@ -7,40 +7,39 @@ So a verdict stands only if it comes from a machine that is not a suspect, or fr
   machine, the tile was made by sound ones and is right. Otherwise the check is sound.
 - The suspects of an audit are those and the machine that failed the tile. One of them is at fault, so any
   other machine is sound.
-- Of two machines that agree, at least one is sound.
+- Of two machines that agree, at least one is sound. Work that has no check can only be trusted in this way.
 
 On a pool of one machine, each worker process stands for a machine.
 """
 
 from collections.abc import Hashable, Iterable
-from typing import Protocol
 
-
-class Located(Protocol):
-    @property
-    def name(self) -> str: ...
-    @property
-    def machine(self) -> str: ...
+from kinmul.planning.topology import Located, Topology
 
 
 class Verdicts:
-    """Those of the checks, or of the audits, of one attempt at a tile."""
+    """Those on one question, such as the checks of one attempt at a tile."""
 
-    def __init__(self, suspects: Iterable[Located], *, on_one_machine: bool) -> None:
-        self._on_one_machine = on_one_machine
-        self._suspects = set(map(self.domain, suspects))
+    def __init__(self, suspects: Iterable[Located] | None, topology: Topology) -> None:
+        """None stands for everybody."""
+        self.domain = topology.domain
+        self._suspects = None if suspects is None else set(map(self.domain, suspects))
         self._given: dict[str, tuple[str, Hashable]] = {}  # by worker: its failure domain, and what it found
-
-    def domain(self, worker: Located) -> str:
-        """Workers with the same one may be wrong in the same way."""
-        return worker.name if self._on_one_machine else worker.machine
 
     @property
     def begun(self) -> bool:
         return bool(self._given)
 
+    @property
+    def sides(self) -> dict[Hashable, list[str]]:
+        """The workers that have given each finding."""
+        sides: dict[Hashable, list[str]] = {}
+        for name, (_, finding) in self._given.items():
+            sides.setdefault(finding, []).append(name)
+        return sides
+
     def is_independent(self, worker: Located) -> bool:
-        return self.domain(worker) not in self._suspects
+        return self._suspects is not None and self.domain(worker) not in self._suspects
 
     def add(self, worker: Located, finding: Hashable) -> list[str]:
         """Records a verdict. If it now stands, returns the workers that gave it."""
@@ -61,4 +60,4 @@ class Verdicts:
         return {domain for domain, _ in self._given.values()} | set(map(self.domain, expected))
 
     def _suffice(self, domains: set[str]) -> bool:
-        return len(domains) > 1 or bool(domains - self._suspects)
+        return len(domains) > 1 or (self._suspects is not None and bool(domains - self._suspects))

@@ -1,6 +1,6 @@
 """One bucket of any S3, behind one or more equivalent endpoints. Replication and repair are the store's job.
 
-Outside staging/, a key ends in the digest of its bytes. So every write is safe to repeat, and there are no
+A key of data ends in the digest of its bytes. So every write is safe to repeat, and there are no
 versions to reconcile.
 """
 
@@ -14,7 +14,6 @@ import secrets
 import time
 from collections import deque
 from collections.abc import Awaitable, Callable, Iterator, Sequence
-from datetime import timedelta
 from functools import lru_cache, partial
 from typing import Literal, TypeVar
 
@@ -28,7 +27,7 @@ from kinmul.data import chunks
 from kinmul.errors import Corrupt, Refused, Unavailable
 from kinmul.net import s3_errors
 from kinmul.net.policy import POLL_S, Attempt, Policy, TryAgain, Unreachable
-from kinmul.store import credentials, signatures
+from kinmul.store import credentials
 from kinmul.store.connection import connect
 from kinmul.store.keys import PROBES, digest_of, holds, is_staged, places_of
 
@@ -258,23 +257,6 @@ class Store:
             await obstore.delete_async(bucket, [prefix.rstrip("/")])  # some stores list an empty folder
 
         await self._call(self._listings, prefix, delete)
-
-    async def download_urls(self, keys: Sequence[str], seconds: float) -> list[list[str]]:
-        """For each key, a signed URL at every endpoint, in random order so that readers spread out."""
-        life = timedelta(seconds=seconds)
-        urls = [await obstore.sign_async(self._bucket(e), "GET", list(keys), life) for e in self._endpoints]
-        return [random.sample(each, len(each)) for each in zip(*urls, strict=True)]
-
-    def upload_urls(self, sizes: Sequence[tuple[str, int]], seconds: float) -> list[list[str]]:
-        """As `download_urls`. Each takes exactly the number of bytes that is given with its key."""
-        if not all(is_staged(key) for key, _ in sizes):
-            raise ValueError("only staging keys may be written through a signed URL")
-        if not all(size for _, size in sizes):  # Ceph RGW 16 would let it copy a range of any object
-            raise ValueError("a signed upload must not be empty")
-        urls = [
-            signatures.upload_urls(self._config, endpoint, sizes, seconds) for endpoint in self._endpoints
-        ]
-        return [random.sample(each, len(each)) for each in zip(*urls, strict=True)]
 
     def _bucket(self, endpoint: str) -> S3Store:
         """The connections to one endpoint. They are made anew when the keys have been renewed."""

@@ -23,7 +23,7 @@ def staging_of(cohort_id: str) -> str:
 
 
 def staged(cohort_id: str, index: int) -> str:
-    """A chunk that a worker has derived, until it is confirmed."""
+    """Where earlier versions kept a chunk until it was confirmed. It is still collected there."""
     return f"{staging_of(cohort_id)}{index}"
 
 

@@ -7,7 +7,7 @@ import hmac
 import logging
 import re
 import time
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 from datetime import datetime
 from functools import lru_cache
 from hashlib import sha256
@@ -60,12 +60,6 @@ class Signer:
 @lru_cache(maxsize=1)  # the URLs of a batch have the same
 def _query(*fields: tuple[str, str]) -> str:
     return urlencode(sorted(fields), quote_via=quote)
-
-
-def upload_urls(config: Config, endpoint: str, sizes: Iterable[tuple[str, int]], seconds: float) -> list[str]:
-    """For each key, a URL that takes a body of exactly its size."""
-    signer = Signer(config, endpoint, seconds)
-    return [signer.url("PUT", key, size) for key, size in sizes]
 
 
 def signed_until(secret_key: str, method: str, target: str, headers: Mapping[str, str]) -> float:

@@ -5,6 +5,8 @@ GET /chunks/COHORT/DIGEST[?wait]
     `wait`; 404 if it cannot.
 POST /chunks/COHORT/DIGEST
     202: this worker is a home of that chunk, and now fetches it.
+GET /kept/DIGEST
+    204 if this worker has that chunk, and otherwise 404.
 GET /pieces/JOB/PLAN/EPOCH/STRIPE/TILE/POINT/TASK
     200 with a piece of a reply, whose tag and checksum are in a header; 202 while it is being made; 404 if
     the reply is gone.
@@ -119,6 +121,13 @@ class Peers:
             raise Declined(f"HTTP {reply.status}")
         return reply.body if reply.status == HTTPStatus.OK else None
 
+    async def keeps(self, peer: Address, digest: str) -> Address | None:
+        """That peer, if it has this chunk already."""
+        with contextlib.suppress(Unreachable):
+            reply = await self._client.request(Attempt(endpoint(peer)), "GET", f"/kept/{digest}")
+            return peer if reply.status == HTTPStatus.NO_CONTENT else None
+        return None
+
     async def probe(self, peer: Address) -> bool:
         """Whether it answers. This must not queue behind the chunks that are asked of it."""
         try:
@@ -210,6 +219,7 @@ def routes(
     chunk: Callable[[str, str, float], Awaitable[http.Bytes | None]],
     pieces: Callable[[Tag], Awaitable[list[Piece] | None]],
     store: Store,
+    has: Callable[[str], bool] = lambda _: False,
 ) -> dict[tuple[str, str], http.Handler]:
     """`chunk` takes the cohort, the digest and how long it may wait, and gives None if that is too short."""
 
@@ -224,6 +234,11 @@ def routes(
     async def post_chunk(request: web.Request) -> http.Reply:
         await get_chunk(request)
         return http.Reply(HTTPStatus.ACCEPTED)
+
+    async def get_kept(request: web.Request) -> http.Reply:
+        return http.Reply(
+            HTTPStatus.NO_CONTENT if has(request.match_info["digest"]) else HTTPStatus.NOT_FOUND
+        )
 
     async def get_piece(request: web.Request) -> http.Reply:
         job, plan, *numbers = (request.match_info[name] for name in Tag.__struct_fields__)
@@ -244,6 +259,7 @@ def routes(
     return {
         ("GET", "/pieces/" + "/".join(f"{{{name}}}" for name in Tag.__struct_fields__)): get_piece,
         ("GET", "/chunks/{cohort}/{digest:[0-9a-f]{64}}"): get_chunk,
+        ("GET", "/kept/{digest:[0-9a-f]{64}}"): get_kept,
         ("GET", "/alive"): get_alive,
         ("GET", "/sample/{size:[0-9]{1,9}}"): get_sample,
         ("GET", "/store-traffic"): get_traffic,

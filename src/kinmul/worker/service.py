@@ -100,6 +100,7 @@ class Site:
     cores: float
     temporary: bool = False  # nobody else would remove its folder when it leaves
     former: tuple[Path, ...] = ()  # the folders of former workers, whose tiles it looks after
+    rack: str = ""
 
 
 class Worker:
@@ -125,7 +126,7 @@ class Worker:
         self._derivations = Derivations(self._equipment)
         self._steps = StepJobs(self._config, self._equipment, site.directory, lambda: self.member)
         self._copier = Copier(self._equipment.tiles, self._equipment.store, self._runs_short_job_besides)
-        self._watch = watching.Watch(site.name, self._equipment.peers.probe)
+        self._watch = watching.Watch(site.name, self._equipment.peers.probe, site.cores)
         actor = f"{site.name}/{secrets.token_hex(6)}"
         self._server = _server(
             self._config,
@@ -141,6 +142,7 @@ class Worker:
         self.member = Member(
             name=site.name,
             machine=site.machine,
+            rack=site.rack or self._config.worker.rack,
             host=site.host,
             port=port,
             pid=os.getpid(),
@@ -186,8 +188,9 @@ class Worker:
             return await self._derivations.count_with_checksum(
                 msgspec.msgpack.decode(payload, type=CountCalls)
             )
-        if method == "derive":
-            return await self._derivations.derive(msgspec.msgpack.decode(payload, type=Derive))
+        if method in ("derive-chunk", "derive"):  # protocol 17 uses the second, and takes no counts
+            derivation = msgspec.msgpack.decode(payload, type=Derive)
+            return await self._derivations.derive(derivation, counted=method != "derive")
         if method == "archive":
             return msgspec.msgpack.encode(
                 await self._copier.answer(msgspec.msgpack.decode(payload, type=Copy))
@@ -249,7 +252,7 @@ class Worker:
     async def _look_for_news(self) -> None:
         """A report that is being held back goes at once if it would change where new jobs are placed."""
         while True:
-            await asyncio.sleep(watching.PROBE_EVERY_S)
+            await asyncio.sleep(self._watch.pause_s)
             await self._watch.look()
             for name, caller in self._callers.items():
                 if watching.is_news(caller.told, self._condition(name)):
@@ -304,6 +307,7 @@ class Worker:
         while True:
             await asyncio.sleep(ORPHAN_S / 3)
             await asyncio.to_thread(self._equipment.inputs.expire, self._config.policy.erase_within_s)
+            self._equipment.sketches.expire(self._config.policy.erase_within_s)
             self._steps.expire()
             for name, caller in list(self._callers.items()):
                 if time.monotonic() - caller.called_at > ORPHAN_S:
@@ -312,9 +316,10 @@ class Worker:
                     del self._callers[name]
 
 
-def _caches_beside(directory: Path) -> list[Path]:
-    """Those of its node's other workers, and of the nodes whose folders lie beside that one's."""
-    return [cache for cache in directory.parents[1].glob("*/*/cache") if cache.parent != directory]
+def _caches_beside(directory: Path, *, other_nodes: bool) -> list[Path]:
+    """Those of its node's other workers, and perhaps of the nodes whose folders lie beside that one's."""
+    caches = directory.parents[1].glob("*/*/cache") if other_nodes else directory.parent.glob("*/cache")
+    return [cache for cache in caches if cache.parent != directory]
 
 
 def _server(
@@ -324,7 +329,8 @@ def _server(
     uploads: confirming.Confirmations,
     steps: StepJobs,
 ) -> http.HttpServer:
-    routes = peers.routes(equipment.inputs.answer, partial(gathering.own_answer, equipment), equipment.store)
+    inputs, pieces = equipment.inputs, partial(gathering.own_answer, equipment)
+    routes = peers.routes(inputs.answer, pieces, equipment.store, inputs.has)
     routes |= serving.routes(equipment.tiles) | uploads.routes() | steps.routes()
     for_all, for_calls = tls.server_context(config), tls.control_context(config, server=True)
     return http.HttpServer(config.secrets.pool_key, for_all, routes, {calls.ROUTE: answerer.serve}, for_calls)
@@ -335,7 +341,7 @@ def _equip(config: Config, site: Site) -> Equipment:
     budget, cores = MemoryBudget(config.worker.memory_bytes, threads), Cores(threads)
     store, demand = Store(config, deadline_s=STORE_DEADLINE_S), Demand(threads)
     others = peers.Peers(http.HttpClient(config.secrets.pool_key, tls.client_context(config)))
-    neighbours = partial(_caches_beside, directory) if config.worker.share_cache else tuple
+    neighbours = partial(_caches_beside, directory, other_nodes=config.worker.share_cache)
     disk = DiskCache(directory / "cache", config.worker.cache_bytes, neighbours)
     return Equipment(
         name=site.name,

@@ -12,18 +12,19 @@ from kinmul.pool.ring import MOST_WATCHED, place
 from kinmul.pool.timeouts import AdaptiveTimeout
 from kinmul.protocol.tasks import Address, Report
 
-PROBE_EVERY_S = 0.4
-SILENT_S = 0.25  # without an answer, where most probes are answered promptly
-STEP_S = 0.05
+# Probes are rarer where workers share a core or answer slowly, since probing would add to that.
+PROBE_EVERY_S, RAREST_PROBE_S = 0.1, 0.4
+SILENT_S = 0.05  # without an answer, where most probes are answered promptly
+STEP_S = 0.025
 AGAIN_S = 3.0  # a worker that keeps stopping and starting is news only so often
 MORE_STALLED = 0.2  # of its time
 BUSY_S = 1.0  # of other coordinators' jobs. A shorter backlog would be over before it was known
 
 
 class Watch:
-    def __init__(self, name: str, probe: Callable[[Address], Awaitable[bool]]) -> None:
+    def __init__(self, name: str, probe: Callable[[Address], Awaitable[bool]], cores: float = 1) -> None:
         """`probe` says whether a worker answered, and may take long over one that is frozen."""
-        self._name, self._probe = name, probe
+        self._name, self._probe, self._core_share = name, probe, min(1, cores)
         self._following: list[Address] = []
         self._probes: dict[Address, asyncio.Future[bool]] = {}  # that are overdue
         self._missed_at: dict[str, float] = {}  # when each was last announced
@@ -34,6 +35,11 @@ class Watch:
     def silent(self) -> tuple[tuple[str, float], ...]:
         """The workers that have lately failed to answer, each with a time that tells its silences apart."""
         return tuple(self._missed_at.items())
+
+    @property
+    def pause_s(self) -> float:
+        """From one look to the next."""
+        return min(RAREST_PROBE_S, max(PROBE_EVERY_S / self._core_share, self._timeout.extra_s))
 
     def see_pool(self, pool: Sequence[Address]) -> None:
         ring = sorted((each for each in pool if each.name != self._name), key=lambda each: place(each.name))
@@ -60,12 +66,18 @@ class Watch:
     async def _answers(self, peer: Address) -> bool:
         """It counts steps and not seconds, so that a pause of this worker's own is held against nobody."""
         began, probe = time.monotonic(), asyncio.ensure_future(self._probe(peer))
-        for _ in range(round((SILENT_S + self._timeout.extra_s) / STEP_S)):
+        patience_s = SILENT_S * self.pause_s / PROBE_EVERY_S + self._timeout.extra_for_silence_s
+        for _ in range(round(patience_s / STEP_S)):
             if (await asyncio.wait([probe], timeout=STEP_S))[0]:
                 self._timeout.observe(time.monotonic() - began)
                 return probe.result()
         self._probes[peer] = probe
+        probe.add_done_callback(lambda _: self._ended_late(time.monotonic() - began))
         return False
+
+    def _ended_late(self, took_s: float) -> None:
+        if took_s < self._timeout.BRIEF_S:  # a false alarm, which has cost every coordinator two calls
+            self._timeout.observe(took_s)
 
 
 def is_news(told: Report, now: Report) -> bool:

@@ -1,8 +1,12 @@
 """Whatever strikes the primary, another takes over and holds every confirmed commit."""
 
+import asyncio
+import contextlib
 import signal
 
 from kinmul.bundled.postgres import leases, patroni
+from kinmul.errors import Unavailable
+from kinmul.ledger.database import Database
 from kinmul.ledger.replicas import durability
 from kinmul.supervision.children import alive, send
 from tests.ops.ledgers import Ledgers, until
@@ -60,6 +64,41 @@ def test_a_frozen_primary_is_replaced_and_confirms_nothing_when_it_thaws(ledgers
         ledgers.signal(signal.SIGSTOP, primary)
         ledgers.write(20)
         ledgers.signal(signal.SIGCONT, primary)
+        ledgers.await_whole()
+    assert not ledgers.lost()
+
+
+async def test_a_call_outlasts_a_slow_primary_and_follows_a_frozen_ones_successor(ledgers: Ledgers) -> None:
+    primary, *standbys = ledgers.roles()
+    await_trusted(ledgers)
+    with contextlib.closing(Database(ledgers.config, size=1)) as database:
+
+        async def served_by(sleep_s: float = 0) -> tuple[int, int]:
+            asked = f"SELECT inet_server_port() AS port, pg_backend_pid() AS pid FROM pg_sleep({sleep_s})"
+            while True:
+                with contextlib.suppress(Unavailable):
+                    [row] = await database.run(asked, deadline_s=3600)
+                    return row["port"], row["pid"]
+
+        assert await served_by() == await served_by(sleep_s=2)
+        ledgers.signal(signal.SIGSTOP, primary)
+        try:
+            port, _ = await asyncio.wait_for(served_by(), 120)
+        finally:
+            ledgers.signal(signal.SIGCONT, primary)
+    assert port in [node.port for node in standbys]
+    ledgers.await_whole()
+
+
+def test_a_primary_that_thaws_just_as_it_is_deposed_loses_no_commit(ledgers: Ledgers) -> None:
+    etcd = ledgers.etcd()
+    with ledgers.under_load():
+        primary, *_ = ledgers.roles()
+        await_trusted(ledgers)
+        ledgers.signal(signal.SIGSTOP, primary)
+        until("its lease to end", lambda: primary.name not in leases.disks(etcd))
+        ledgers.signal(signal.SIGCONT, primary)
+        ledgers.write(20)
         ledgers.await_whole()
     assert not ledgers.lost()
 

@@ -3,7 +3,7 @@
 To add one, subclass `Analysis` in a file of its own, and list it in `Kind` and in `analyses/kinds.py`.
 """
 
-from collections.abc import Generator
+from collections.abc import Callable, Generator, Sequence
 from dataclasses import dataclass
 from typing import ClassVar, TypeAlias, TypeVar
 
@@ -17,10 +17,34 @@ from kinmul.data import packing
 from kinmul.errors import KinmulError
 
 T = TypeVar("T")
-Steps: TypeAlias = Generator[Step, Sums, T]
 
 TILE_BYTES = 4 << 20  # at most, roughly
 DIGITS = 16  # of base 4, in a float32
+
+
+@dataclass(frozen=True)
+class Begin:
+    """Has a step multiplied while the analysis goes on. A later `Collect` gets its product."""
+
+    step: Step
+
+
+class Collect:
+    """Waits for the product of the earliest step that was begun and has not been collected."""
+
+
+@dataclass(frozen=True)
+class Read:
+    """Has the leader read these genotypes itself, and give them, packed, to each of `works` on its cores."""
+
+    samples: NDArray[np.intp]  # in order
+    markers: range  # from a multiple of four
+    works: Sequence[Callable[[NDArray[np.uint8]], None]]
+
+
+Order: TypeAlias = Step | Begin | Collect | Read
+Steps: TypeAlias = Generator[Order, Sums, T]
+NOTHING: Sums = np.zeros((0, 0, 0), np.int64)  # what `Begin` and `Read` are sent
 
 
 class NoAnswer(KinmulError):
@@ -77,6 +101,10 @@ class Analysis(Reducer, frozen=True):
             f"probability below 2^{error_bound_log2}, and agreed on every bit of the result."
         )
 
+    def describe_missing_calls_of(self, samples: int) -> str:
+        """For a methods section, if a cohort of this size has any."""
+        return self.describe_missing_calls()
+
     @property
     def answer_columns(self) -> int:
         raise NotImplementedError
@@ -96,6 +124,10 @@ class Analysis(Reducer, frozen=True):
     def working_bytes(self, samples: int, markers: int) -> int:
         """The memory that it takes beside its products."""
         raise NotImplementedError
+
+    def bytes_for_missing_calls(self, samples: int, markers: int) -> int:
+        """The memory that it takes beside `working_bytes` if the cohort has any."""
+        return 0
 
     def expected_answer_bytes(self, samples: int, markers: int) -> int:
         return 4 * self.answer_columns * (self.summary_rows + samples + markers * self.answers_by_marker)

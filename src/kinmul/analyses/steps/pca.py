@@ -1,18 +1,20 @@
 """Principal components, and the projection of other samples onto them.
 
 The components are the eigenvectors of plink2's relationship matrix of the training samples: Z·Zᵀ, divided by
-the number of markers at which both samples have a call. For two samples that number is taken to be the
-markers times both call rates, which keeps the matrix a product. For a sample with itself it is exact.
+the number of markers at which both samples have a call. Beyond `pair_counts.MOST_SAMPLES` training samples,
+that number is taken to be the markers times both call rates, except for a sample with itself.
 
 A sample's projection is the mean, over its calls, of its standardised genotype times the marker's loading.
 """
 
+import math
+from dataclasses import dataclass
 from typing import Self
 
 import numpy as np
 from numpy.typing import NDArray
 
-from kinmul.analyses.steps import lanczos, standardised
+from kinmul.analyses.steps import lanczos, pair_counts, standardised
 from kinmul.analyses.steps.interface import Analysis, Answer, Genotypes, NoAnswer, Steps
 from kinmul.analyses.steps.standardised import Standardised
 from kinmul.arithmetic.thin import dense
@@ -22,9 +24,13 @@ from kinmul.errors import Refused
 
 COMPONENTS, MOST_COMPONENTS = 10, 200
 PASSES = 500  # at most. A million people without structure would take about 200
-# ‖K·u − λ·u‖, as a pass of its own measures it, may be so much of λ, and of the first eigenvalue for
-# rounding.
-MOST_RESIDUAL, ROUNDING = 1e-4, 1e-6
+# ‖K·u − λ·u‖, as a pass of its own measures it, may be so much of λ.
+MOST_RESIDUAL = 1e-4
+# The search is repeated with finer rounding if a residual, or the error that it suggests, is over this.
+DOUBTFUL = 2.5e-5
+# Version 1 counted no pair's markers, searched in another way, and let a residual be larger by so much of the
+# first eigenvalue. It runs only to compute a lost tile again.
+VERSION, _FIRST_ROUNDING = 2, 1e-6
 SMALLEST = 1e-5  # an eigenvalue beside the first. Any less is rounding, in a direction without variance
 
 _NO_CALLS = np.array(0x7FC00000, np.uint32).view(np.float32)  # one NaN, where CPUs would make several
@@ -91,6 +97,7 @@ class Pca(Analysis, frozen=True, tag="pca"):
     components: int = COMPONENTS
     training: bytes | None = None  # a bit for each sample, from the lowest of each byte. None is everybody
     most_passes: int = PASSES
+    version: int = 1  # of its arithmetic. The first plans name none
 
     needs_autosomes = True
     summary_rows = 2
@@ -100,7 +107,7 @@ class Pca(Analysis, frozen=True, tag="pca"):
     @classmethod
     def of(cls, components: int, training: NDArray[np.bool_], most_passes: int) -> Self:
         bits = None if training.all() else np.packbits(training, bitorder="little").tobytes()
-        return cls(components=components, training=bits, most_passes=most_passes)
+        return cls(components=components, training=bits, most_passes=most_passes, version=VERSION)
 
     @property
     def answer_columns(self) -> int:
@@ -110,6 +117,10 @@ class Pca(Analysis, frozen=True, tag="pca"):
         if self.training is None:
             return np.ones(samples, bool)
         return np.unpackbits(np.frombuffer(self.training, np.uint8), count=samples, bitorder="little") > 0
+
+    def counts_pairs(self, samples: int) -> bool:
+        """Whether each pair is divided by its own number of markers, in a cohort of this size."""
+        return self.version > 1 and self._training_count(samples) <= pair_counts.MOST_SAMPLES
 
     def planes(self, over: Over, *, has_missing: bool) -> tuple[Plane, ...]:
         once: tuple[Plane, ...] = ("heterozygous",) if has_missing and over == "markers" else ()
@@ -122,73 +133,156 @@ class Pca(Analysis, frozen=True, tag="pca"):
             raise NoAnswer(f"only {count:,} training samples have calls; ask for fewer components than that")
         frequencies = yield from standardised.frequencies(genotypes, trains)
         z = Standardised(genotypes, frequencies)
-        squares = (yield from z.squares()) if genotypes.has_missing else np.zeros(genotypes.samples)
-        matrix = _Relationships(genotypes, z, trains, rates, squares)
-        found = yield from lanczos.largest(matrix.times, count, self.components, self.most_passes)
-        if (real := int((found.values > max(SMALLEST * found.values[0], 1e-12)).sum())) < self.components:
+        matrix = _Relationships(genotypes, z, trains, rates)
+        yield from matrix.correct(every_pair=self.counts_pairs(genotypes.samples))
+        found = yield from self._find(matrix, trains, rates)
+        scores, values, passes = found.scores, found.pairs.values, found.pairs.passes
+        is_exact = self.counts_pairs(genotypes.samples) or not genotypes.has_missing
+        doubt = max(found.residuals.max(), found.leaning * is_exact)  # or the call rates err by far more
+        if self.version > 1 and found.pairs.converged and doubt > DOUBTFUL:
+            matrix.z = Standardised(genotypes, frequencies, fine=True)
+            found = yield from self._find(matrix, trains, rates)
+            scores = yield from _projected(z, found.loadings, rates)  # as `Projection` will place them
+            values, passes = found.pairs.values, passes + found.pairs.passes
+        self._require_small_residuals(found)
+        scores[:, trains] = found.vectors
+        summary = np.array([[count, *values], [passes, *found.residuals]], np.float32)
+        return Answer(summary, _with_first(trains, scores), _with_first(frequencies, found.loadings))
+
+    def _find(self, matrix: "_Relationships", trains: NDArray[np.bool_], rates: Matrix) -> Steps["_Found"]:
+        pairs = yield from self._search(int(trains.sum())).run(matrix.times)
+        if (real := int((pairs.values > max(SMALLEST * pairs.values[0], 1e-12)).sum())) < self.components:
             raise NoAnswer(
                 f"the training samples' genotypes vary in only {real} directions, so they have no "
                 f"{self.components} components; ask for fewer"
             )
-        values, vectors = found.values[:, None], _turned_upward(found.vectors)
+        values, vectors = pairs.values[:, None], _turned_upward(pairs.vectors)
         loadings = np.asarray((yield from matrix.by_marker(vectors)) / values, np.float32)
-        scores = yield from _projected(z, loadings, rates)
-        errors = np.asarray(scores[:, trains] + (matrix.diagonal / values - 1) * vectors, np.float32)
-        residuals = np.sqrt(dense.inner(errors, errors).diagonal())
-        if not (found.converged and (residuals <= MOST_RESIDUAL + ROUNDING * values[0] / values[:, 0]).all()):
-            remedy = "allow more passes, or " * (not found.converged) + "ask for fewer components"
+        scores = yield from _projected(matrix.z, loadings, rates)
+        errors = np.asarray(scores[:, trains] + matrix.beside_projection(vectors, values), np.float32)
+        return _Found(pairs, vectors, loadings, scores, np.sqrt(dense.inner(errors, errors).diagonal()))
+
+    def _require_small_residuals(self, found: "_Found") -> None:
+        residuals, ranges = found.residuals, found.pairs.values[0] / found.pairs.values
+        if not found.pairs.converged:
             raise NoAnswer(
-                f"the components have not converged in {found.passes} passes, and component "
-                f"{residuals.argmax() + 1} still has a relative residual of {residuals.max():.1e}; {remedy}"
+                f"the components have not converged in {found.pairs.passes} passes, and component "
+                f"{residuals.argmax() + 1} still has a relative residual of {residuals.max():.1e}; allow "
+                "more passes, or ask for fewer components"
             )
-        scores[:, trains] = vectors
-        summary = np.array([[count, *found.values], [found.passes, *residuals]], np.float32)
-        return Answer(summary, _with_first(trains, scores), _with_first(frequencies, loadings))
+        if not (small := residuals <= MOST_RESIDUAL + (self.version == 1) * _FIRST_ROUNDING * ranges).all():
+            first = small.argmin()
+            raise NoAnswer(
+                f"component {first + 1} keeps a relative residual of {residuals[first]:.1e}, which is over "
+                f"{MOST_RESIDUAL:g}. Its rounding to float32 counts {ranges[first]:,.0f} times, since the "
+                "first eigenvalue is so much larger; ask for fewer components"
+            )
 
     def usual_products(self) -> tuple[int, int]:
-        return 2 * min(50, self.most_passes) + 2, lanczos.width_for(self.components)
+        search = self._search(1)
+        return 2 * search.lanes * min(80, self.most_passes) + 2, search.width
 
     def working_bytes(self, samples: int, markers: int) -> int:
-        basis = 4 * samples * lanczos.capacity_for(self.components, samples) * 4 // 3  # with a restart's copy
-        return basis + 40 * lanczos.width_for(self.components) * (samples + markers)
+        search = self._search(count := self._training_count(samples))
+        basis = 4 * count * search.capacity * 4 // 3  # with a restart's copy
+        searching = basis + 16 * search.lanes * search.width * (samples + markers)
+        return max(searching, 40 * self.answer_columns * (samples + markers))
 
-    def describe_missing_calls(self) -> str:
+    def bytes_for_missing_calls(self, samples: int, markers: int) -> int:
+        return self.counts_pairs(samples) * pair_counts.working_bytes(self._training_count(samples), markers)
+
+    def describe_missing_calls_of(self, samples: int) -> str:
         return (
-            "Missing calls were left out of each pair's sum, which was divided by the number of "
-            "markers times the two samples' call rates."
+            "Missing calls were left out of each pair's sum, which was divided by the number of markers "
+            + (
+                "at which both have a call."
+                if self.counts_pairs(samples)
+                else "times the two samples' call rates."
+            )
         )
 
     def describe_reduction(self) -> str:
         others = " Samples outside the training set were projected onto them." * (self.training is not None)
+        rounding = f" plus {_FIRST_ROUNDING:g} of the first" * (self.version == 1)
         return (
             "The components are eigenvectors of the relationship matrix of standardised genotypes, found by "
-            f"the block Lanczos method to a residual of at most {MOST_RESIDUAL:g} of each eigenvalue plus "
-            f"{ROUNDING:g} of the first.{others}"
+            f"the block Lanczos method to a residual of at most {MOST_RESIDUAL:g} of each eigenvalue"
+            f"{rounding}.{others}"
         )
+
+    def _training_count(self, samples: int) -> int:
+        return samples if self.training is None else int.from_bytes(self.training).bit_count()
+
+    def _search(self, size: int) -> lanczos.Search:
+        kind = lanczos.WideSearch if self.version == 1 else lanczos.Search
+        return kind(size, self.components, self.most_passes)
+
+
+@dataclass(frozen=True)
+class _Found:
+    pairs: lanczos.Eigenpairs
+    vectors: Vectors  # with their final signs
+    loadings: Vectors
+    scores: Matrix  # everybody's projection
+    residuals: Matrix  # relative to the eigenvalues
+
+    @property
+    def leaning(self) -> float:
+        """About how far the last vector leans towards the next eigenvector.
+
+        Its residual is mostly rounding, which spreads evenly over as many directions as there are samples.
+        """
+        last, along_next = self.pairs.values[-1], self.residuals[-1] / math.sqrt(self.vectors.shape[1])
+        return float(along_next * last / max(self.pairs.gap, lanczos.NOISE * last))
 
 
 class _Relationships:
-    """Of the training samples: Z·Zᵀ over the markers and both call rates, with its diagonal set right."""
+    """Of the training samples: Z·Zᵀ over the markers and both call rates, plus a correction."""
 
     def __init__(
-        self, genotypes: Genotypes, z: Standardised, trains: NDArray[np.bool_], rates: Matrix, squares: Matrix
+        self, genotypes: Genotypes, z: Standardised, trains: NDArray[np.bool_], rates: Matrix
     ) -> None:
-        self._genotypes, self._z = genotypes, z
-        self._rows = slice(None) if trains.all() else np.flatnonzero(trains)
-        self._inverse = 1 / rates[self._rows]
-        self.diagonal = squares[self._rows] / genotypes.markers * self._inverse * (1 - self._inverse)
+        self._genotypes, self.z = genotypes, z
+        self._rows, self._everybody = np.flatnonzero(trains), bool(trains.all())
+        self._rates = rates[self._rows]
+        self._inverse = 1 / self._rates
+        self._factors = self._inverse / genotypes.markers
+        self._diagonal: Matrix | None = None
+        self._by_pair: Vectors | None = None
+
+    def correct(self, *, every_pair: bool) -> Steps[None]:
+        """Counts the markers of every pair, or else of each sample with itself."""
+        if self._genotypes.has_missing and every_pair:
+            self._by_pair = yield from pair_counts.correction(self._rows, self.z.values(), self._rates)
+        elif self._genotypes.has_missing:
+            squares = (yield from self.z.squares())[self._rows]
+            self._diagonal = squares / self._genotypes.markers * self._inverse * (1 - self._inverse)
 
     def by_marker(self, vectors: Vectors) -> Steps[Vectors]:
-        spread = np.zeros((len(vectors), self._genotypes.samples), np.float32)
-        spread[:, self._rows] = vectors * self._inverse if self._genotypes.has_missing else vectors
-        return (yield from self._z.transposed_times(spread))
+        spread = np.multiply(vectors, self._inverse, np.empty_like(vectors))
+        if not self._everybody:
+            own, spread = spread, np.zeros((len(vectors), self._genotypes.samples), np.float32)
+            for whole, row in zip(spread, own, strict=True):
+                whole[self._rows] = row
+        return (yield from self.z.transposed_times(spread))
 
     def times(self, vectors: Vectors) -> Steps[Vectors]:
-        products = (yield from self._z.times((yield from self.by_marker(vectors))))[:, self._rows]
-        products *= self._inverse / self._genotypes.markers
-        if self._genotypes.has_missing:
-            products += self.diagonal * vectors
-        return products.astype(np.float32)
+        products = yield from self.z.times((yield from self.by_marker(vectors)))
+        images = np.empty_like(vectors)
+        by_pair = None if self._by_pair is None else dense.inner(self._by_pair, vectors).T
+        for nth, whole in enumerate(products):  # a row stays in the cache
+            row = whole if self._everybody else whole.take(self._rows)
+            row *= self._factors
+            if self._diagonal is not None:
+                row += self._diagonal * vectors[nth]
+            images[nth] = row if by_pair is None else row + by_pair[nth]
+        return images
+
+    def beside_projection(self, vectors: Vectors, values: Matrix) -> Matrix:
+        """What the training samples' projections lack to be the relative residuals (K·u − λ·u) / λ."""
+        if self._by_pair is not None:
+            return np.asarray(dense.inner(self._by_pair, vectors).T / values - vectors)
+        return np.asarray(((0 if self._diagonal is None else self._diagonal) / values - 1) * vectors)
 
 
 def _projected(z: Standardised, loadings: Vectors, rates: Matrix) -> Steps[Matrix]:

@@ -15,7 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.analyses.steps.interface import Genotypes, Steps
-from kinmul.arithmetic.thin import dense
+from kinmul.arithmetic.thin import dense, scaling
 from kinmul.arithmetic.thin.dense import Matrix, Vectors
 from kinmul.arithmetic.thin.step import Plane, Step, Thin, scale_for
 
@@ -54,8 +54,9 @@ def call_rates(genotypes: Genotypes) -> Steps[Matrix]:
 
 
 class Standardised:
-    def __init__(self, genotypes: Genotypes, frequencies: Vectors) -> None:
-        """The frequencies are `folded`."""
+    def __init__(self, genotypes: Genotypes, frequencies: Vectors, *, fine: bool = False) -> None:
+        """The frequencies are `folded`. If it is `fine`, what rounding leaves is always multiplied too."""
+        self._fine = fine
         self._genotypes, self._planes = genotypes, planes_of(genotypes.has_missing)
         self._means = 2 * unfolded(frequencies)
         self._parts_of_means = 2 * np.stack([frequencies, np.signbit(frequencies)], dtype=np.float32)
@@ -63,51 +64,71 @@ class Standardised:
         self._weights = np.divide(1, np.sqrt(variances), np.zeros_like(variances), where=variances > 0)
         self._spread = math.sqrt(dense.total(variances))
 
+    def values(self) -> Matrix:
+        """(markers, 3): what 0, 1 and 2 copies stand for."""
+        return np.asarray((np.arange(3) - self._means[:, None]) * self._weights[:, None])
+
     def times(self, by_marker: Vectors) -> Steps[Matrix]:
         """Z·x for each row x."""
-        limbs, row = _Limbs(len(self._planes), *by_marker.shape), np.empty(by_marker.shape[1])
-        for column, length in enumerate(_lengths(by_marker)):
-            row[:] = by_marker[column]
-            row *= self._weights
-            # A mean is up to 2, and its product with an entry must fit too.
-            for scale, rounded in _rounded(row, 2, length / (self._spread or 1)):
-                place = limbs.add(column, scale)
-                place[0] = rounded
-                if len(place) > 1:
-                    place[1] = np.rint(np.multiply(rounded, self._means, rounded), rounded)
+        if by_marker.shape[1] != len(self._weights):
+            raise ValueError(f"rows of {by_marker.shape[1]} numbers do not suit {len(self._weights)} markers")
+        limbs = _Limbs(len(self._planes), *by_marker.shape)
+        for column, (row, length) in enumerate(zip(by_marker, _lengths(by_marker), strict=True)):
+            if self._fine:
+                both = np.stack([weighted := row * self._weights, weighted * self._means])
+                for scale, rounded in _twice_rounded(both[: len(self._planes)], 1):
+                    limbs.add(column, scale)[:] = rounded
+            else:
+                self._round(limbs, column, row, self._weights, length / (self._spread or 1))
         thin = limbs.thin
         centres = dense.total(dense.inner(thin[0].astype(np.float32), self._parts_of_means).T)
         [sums] = yield Step("markers", self._planes, thin)
-        products = np.zeros((len(by_marker), self._genotypes.samples))
+        products, earlier = np.empty((len(by_marker), self._genotypes.samples)), None
         for (column, scale), own, centre in zip(limbs.scales, sums, centres, strict=True):
-            products[column] += (own - centre) * (1 / scale)
+            if column == earlier:
+                products[column] += (own - centre) * (1 / scale)
+            else:
+                out, earlier = products[column], column
+                np.multiply(np.subtract(own, centre, out), 1 / scale, out)
         return products
 
     def transposed_times(self, by_sample: Vectors) -> Steps[Vectors]:
         """Zᵀ·y for each row y."""
         limbs, samples = _Limbs(1, *by_sample.shape), by_sample.shape[1]
         for column, (row, length) in enumerate(zip(by_sample, _lengths(by_sample), strict=True)):
-            for scale, rounded in _rounded(row.astype(np.float64), 1, length / math.sqrt(samples)):
-                limbs.add(column, scale)[0] = rounded
+            self._round(limbs, column, row, None, 0 if self._fine else length / math.sqrt(samples))
         sums = yield Step("samples", self._planes, limbs.thin)
         products = np.zeros((len(by_sample), self._genotypes.markers), np.float32)
         for nth, (column, scale) in enumerate(limbs.scales):
-            everybody = limbs.thin[0, nth].sum(dtype=np.int64)
-            centred = (everybody - sums[1, nth] if len(sums) > 1 else everybody) * self._means
-            np.subtract(sums[0, nth], centred, centred)
-            centred *= self._weights
-            centred *= 1 / scale
-            products[column] += centred.astype(np.float32)
+            total = int(limbs.thin[0, nth].sum(dtype=np.int64))
+            scaling.add_centred(sums[:, nth], total, self._means, self._weights, 1 / scale, products[column])
         return products
 
     def squares(self) -> Steps[Matrix]:
         """The sum of the squares of each sample's row of Z."""
-        none, one, two = (np.square((copies - self._means) * self._weights) for copies in range(3))
+        none, one, two = np.square(self.values()).T
         terms = np.stack([(two - none) / 2, -none, one - (none + two) / 2])
         planes: tuple[Plane, ...] = ("dosage", "missing", "heterozygous")
-        limbs = list(_rounded(terms, 1, 0))  # always two, since the terms of a rare allele cancel
+        limbs = list(_twice_rounded(terms, 1))  # since the terms of a rare allele cancel
         [sums] = yield Step("markers", planes, np.stack([each for _, each in limbs], axis=1).astype(np.int32))
         return dense.total(sums / np.array([[scale] for scale, _ in limbs])) + dense.total(none)
+
+    def _round(
+        self, limbs: "_Limbs", column: int, row: Vectors, weights: Matrix | None, typical: float
+    ) -> None:
+        """Adds one or two columns of integers. `typical` is the size of an entry that matters."""
+        headroom = (
+            1 if weights is None else 2
+        )  # a marker's entry times its mean, which is up to 2, must fit too
+        scale = scale_for(headroom * scaling.largest(row, weights))
+        if _UNIT_ERROR / scale <= MOST_ERROR * typical:
+            scaling.round_row(row, weights, scale, limbs.add(column, scale), self._means)
+            return
+        for scale, rounded in _twice_rounded(scaling.weighted(row, weights), headroom):
+            place = limbs.add(column, scale)
+            place[0] = rounded
+            if len(place) > 1:
+                place[1] = np.rint(rounded * self._means)
 
 
 class _Limbs:
@@ -135,13 +156,10 @@ def _lengths(rows: Vectors) -> Matrix:
     return np.sqrt(squares)
 
 
-def _rounded(column: Matrix, headroom: int, typical: float) -> Iterator[tuple[float, Matrix]]:
-    """One or two columns of integers, each with its scale. `typical` is the size of an entry that matters."""
+def _twice_rounded(column: Matrix, headroom: int) -> Iterator[tuple[float, Matrix]]:
+    """A column of integers and another of what that leaves, each with its scale."""
     scale = scale_for(headroom * max(column.max(), -column.min()))
     scaled = np.multiply(column, scale, column)
-    if _UNIT_ERROR / scale <= MOST_ERROR * typical:
-        yield scale, np.rint(scaled, scaled)
-        return
     rest, finer = scaled - np.rint(scaled), scale_for(headroom / 2)
     yield scale, np.rint(scaled, scaled)
     yield scale * finer, np.rint(rest * finer)

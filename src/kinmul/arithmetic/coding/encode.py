@@ -1,5 +1,6 @@
 """A point's two shares, and their product."""
 
+import itertools
 import math
 from collections.abc import Callable, Sequence
 
@@ -21,6 +22,7 @@ from kinmul.arithmetic.kernel.operand import (
     some_markers,
     term_reach,
 )
+from kinmul.arithmetic.kernel.pairs import products_by_pairs
 
 _MOST_TERMS = 1 << 16  # markers times right blocks in one call of the kernel, which copies them: 14 MiB
 BlockReader = Callable[[int, int], Rows]  # the rows of (side, block); side 0 is A
@@ -68,7 +70,28 @@ def reply(
     for start in range(0, markers, step):
         exact = product(vectors, WIDE, start, min(start + step, markers))
         more = [kernel.reduce(exact, WIDE, prime) for prime in primes]
-        layers = list(map(_add, layers, more, primes)) if layers else more
+        layers = list(map(add, layers, more, primes)) if layers else more
+    return layers
+
+
+def replies_by_pairs(
+    code: Code,
+    point: int,
+    blocks: BlockReader,
+    codings: Sequence[tuple[GenotypeCoding, GenotypeCoding]],
+    primes: Sequence[tuple[int, ...]],
+    markers: int,
+    stop: Stop,
+) -> list[Residues]:
+    """As `reply` for several products, each with its primes, end to end. It suits a side of very few rows."""
+    read = itertools.product(*(blocks_read(code, point, side) for side in (0, 1)))
+    exact = {(i, j): products_by_pairs(blocks(0, i), blocks(1, j), codings, markers, stop) for i, j in read}
+    layers = []
+    for nth, own in enumerate(primes):
+        for prime in own:
+            u, v = code.vectors(point, prime)
+            terms = [each[nth] * np.int64(u[i] * v[j] % prime) % prime for (i, j), each in exact.items()]
+            layers.append((np.sum(terms, axis=0) % prime).astype(kernel.residue_type(prime)))
     return layers
 
 
@@ -176,5 +199,5 @@ def _centred(residue: int, prime: int) -> int:
     return residue - (residue > prime // 2) * prime
 
 
-def _add(one: Residues, other: Residues, prime: int) -> Residues:
+def add(one: Residues, other: Residues, prime: int) -> Residues:
     return ((one.astype(np.uint32) + other) % prime).astype(one.dtype)

@@ -157,6 +157,6 @@ def _library() -> ctypes.CDLL | None:
     """None if the package was installed without a compiler."""
     spec = importlib.util.find_spec("kinmul.arithmetic.kernel._compiled")
     library = ctypes.CDLL(spec.origin) if spec else None
-    if library and not hasattr(library, "interface_4"):
+    if library and not hasattr(library, "interface_5"):
         raise ImportError("the compiled kernel is of another version of kinmul; run `make install`")
     return library

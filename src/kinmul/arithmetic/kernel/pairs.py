@@ -1,15 +1,20 @@
 """KING's counts and sums of terms for single pairs of samples, where a whole product would count too many."""
 
+from collections.abc import Sequence
+
 import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.arithmetic.kernel import chosen, library
-from kinmul.arithmetic.kernel.operand import Packed, Rows, Stop
+from kinmul.arithmetic.kernel.operand import GenotypeCoding, Packed, Rows, Stop, height
 
 COUNT_BITS = 9  # as in c/pairs.c
 _CACHED_BYTES = 400 << 10  # of right rows, which stay in the L2 cache while the left rows pass
 _BYTES_AT_ONCE = 64 << 20  # of left rows between two looks at `stop`: a few milliseconds
 _PAIRS_AT_ONCE = 512  # the same, for sums of terms
+# Counting pair by pair takes as long as one product if a side has so many rows.
+_ROWS_FOR_A_PRODUCT = {"vpopcnt": 2.5, "popcnt": 0.5, "numpy": 0}
+_FEWEST_MARKERS = 8192  # or a pair's own overhead would rule
 
 
 def usable_paths() -> list[str]:
@@ -40,6 +45,43 @@ def count_pairs(
         library.call(path, "count_pairs", some, len(some), width, counts[at:])
     counts[order] = counts.copy()
     return counts
+
+
+def suits_pairs(left: Rows, right: Rows, markers: int, products: int) -> bool:
+    """Whether a side has so few rows that `products_by_pairs` is the quicker way."""
+    few = min(height(_unpadded(left)), height(_unpadded(right)))
+    return markers >= _FEWEST_MARKERS and few < products * _ROWS_FOR_A_PRODUCT[usable_paths()[0]]
+
+
+def products_by_pairs(
+    left: Rows,
+    right: Rows,
+    codings: Sequence[tuple[GenotypeCoding, GenotypeCoding]],
+    markers: int,
+    stop: Stop,
+    path: str | None = None,
+) -> list[NDArray[np.int32]]:
+    """Any number of products in one pass, from how often each pair has each two genotypes.
+
+    Rows of padding must come last.
+    """
+    out = np.zeros((len(codings), height(left), height(right)), np.int32)
+    if not (_unpadded(left) and _unpadded(right)):
+        return list(out)
+    width, path = (markers + 3) // 4, path or usable_paths()[0]
+    starts = _starts(left, width), _starts(right, width)
+    turn = -1 if len(starts[0]) < len(starts[1]) else 1
+    many, few = starts[::turn]
+    joint, step = np.zeros((len(many), len(few), 9), np.int32), max(1, _BYTES_AT_ONCE // (width * len(few)))
+    for at in range(0, len(many), step):
+        stop.check()
+        some = many[at : at + step]
+        library.call(path, "count_joint", some, len(some), few, len(few), width, joint[at:])
+    for entries, both in zip(out, codings, strict=True):
+        of_many, of_few = ((zero, one - zero, two - zero) for zero, one, two, _ in both[::turn])
+        found = joint @ np.outer(of_many, of_few).ravel()
+        entries[: len(starts[0]), : len(starts[1])] = found if turn == 1 else found.T
+    return list(out)
 
 
 def sum_pair_terms(

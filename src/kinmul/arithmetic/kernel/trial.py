@@ -29,7 +29,9 @@ from kinmul.arithmetic.kernel.operand import (
     GenotypeCoding,
     Packed,
     Share,
+    Stop,
 )
+from kinmul.arithmetic.kernel.pairs import products_by_pairs, usable_paths
 
 # Bugs in offsets and in the width of sums show only in long rows. These are the sizes of real cohorts, and
 # one whose offsets pass 16 bits. Each leaves room for one code to fill up the last byte.
@@ -99,6 +101,11 @@ def _prove_raw(rows: _Rows, left: GenotypeCoding, right: GenotypeCoding) -> None
         wanted = rows.times(rows.values(left)[chosen], rows.values(right)[chosen]) % _LARGEST_PRIME
         got = product(shares[0], shares[1], rows.markers, _LARGEST_PRIME, None, form)
         _expect(f"raw x raw at {rows.markers:,} markers", got, wanted)
+    if usable_paths()[0] != "numpy":
+        [thin] = products_by_pairs([rows.packed], [rows.packed[-2:]], [(left, right)], rows.markers, Stop())
+        _expect(
+            f"pairs at {rows.markers:,} markers", thin, rows.times(rows.values(left), rows.values(right)[-2:])
+        )
 
 
 def _prove_spares(rows: _Rows, coding: GenotypeCoding) -> None:

@@ -39,9 +39,11 @@ def combine(weights: Matrix, rows: Vectors, start: Vectors | None = None) -> Vec
     rows, length = np.ascontiguousarray(rows, np.float32), rows.shape[1]
     padded = np.zeros((len(weights), -(-len(rows) // 8) * 8))
     padded[:, : len(rows)] = weights.astype(np.float32)
-    out = np.zeros((len(weights), length), np.float32)
-    if start is not None:
-        out[:] = start
+    out = (
+        np.zeros((len(weights), length), np.float32)
+        if start is None
+        else np.array(start, np.float32, order="C")
+    )
     if path() == PORTABLE:
         sums = out.astype(np.float64)
         for each, row in zip(padded.T, rows, strict=False):

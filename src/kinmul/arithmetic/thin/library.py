@@ -12,6 +12,8 @@ from kinmul.arithmetic.kernel.library import has_amx
 
 PORTABLE = "numpy"
 
+Argument = ctypes.Structure | NDArray[np.generic] | int | float | None
+
 
 @cache
 def usable_paths() -> list[str]:
@@ -28,7 +30,7 @@ def path() -> str:
     return next(each for each in usable_paths() if each == wanted or wanted not in usable_paths())
 
 
-def call(function: str, *arguments: ctypes.Structure | NDArray[np.generic] | int) -> int:
+def call(function: str, *arguments: Argument) -> int:
     """ctypes lets other threads run meanwhile."""
     own = "avx512vnni" if path() == "amx" and function != "multiply" else path()
     status = int(getattr(_library(), f"{own}_{function}")(*map(_argument, arguments)))
@@ -37,9 +39,11 @@ def call(function: str, *arguments: ctypes.Structure | NDArray[np.generic] | int
     return status
 
 
-def _argument(value: ctypes.Structure | NDArray[np.generic] | int) -> object:
+def _argument(value: Argument) -> object:
     if isinstance(value, ctypes.Structure):
         return ctypes.byref(value)
+    if value is None or isinstance(value, float):
+        return value if value is None else ctypes.c_double(value)
     return ctypes.c_void_p(value.ctypes.data) if isinstance(value, np.ndarray) else ctypes.c_int64(value)
 
 

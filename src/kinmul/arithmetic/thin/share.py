@@ -15,10 +15,10 @@ from kinmul.arithmetic.thin.library import PORTABLE, call, path
 from kinmul.arithmetic.thin.step import CODINGS, Over, Plane, Sums, Thin
 
 PANEL, _SLAB = 32, 512  # outputs and terms, as in c/product.c
-LISTED = 0.06  # the share of missing calls up to which a list of them is multiplied faster than a matrix
+_SPAN, _CELL, _CELL_BYTES = 4096, 14, 32  # of a list, likewise
+LISTED = 0.25  # the share of missing calls up to which a list of them is multiplied faster than a matrix
 _CODES, _BYTES, _ENTRIES = range(3)
-# Of one part, so that a list of missing calls has 19 bits for an output, and can be counted in 32.
-_MOST_OUTPUTS, _MOST_ENTRIES = 1 << 19, 1 << 28
+_MOST_ENTRIES = 1 << 28  # of one part, whose missing calls are sorted at once
 
 Packed = NDArray[np.uint8]
 Allocate = Callable[[int], NDArray[np.uint8]]  # so many bytes of zeros
@@ -36,6 +36,14 @@ class _Piece(ctypes.Structure):
     _fields_ = [
         ("rows", ctypes.c_void_p),
         *((name, ctypes.c_int64) for name in ("height", "width", "stride", "transposed", "first_row")),
+    ]
+
+
+class _Listing(ctypes.Structure):
+    _fields_ = [
+        ("found", ctypes.c_void_p),
+        *((name, ctypes.c_int64) for name in ("count", "outputs", "values")),
+        ("runs", ctypes.c_void_p),
     ]
 
 
@@ -68,11 +76,16 @@ class Shape:
         """Outputs in each block. Those past the band's end mean nothing."""
         return -(-self.outputs // (self.blocks * PANEL)) * PANEL
 
-    def parts(self, count: int) -> list[range]:
-        """A block's outputs, in parts for so many threads."""
-        step = -(-self.block // (count * PANEL)) * PANEL
-        step = min(step, _MOST_OUTPUTS, max(PANEL, _MOST_ENTRIES // self.terms // PANEL * PANEL))
-        return [range(top, min(top + step, self.block)) for top in range(0, self.block, step)]
+    def part(self, nth: int, count: int) -> range:
+        """A block's outputs in one of so many parts, for a share that several workers divide."""
+        return range(*(self.block // PANEL * each // count * PANEL for each in (nth, nth + 1)))
+
+    def parts(self, count: int, outputs: range | None = None) -> list[range]:
+        """A block's outputs, or these of them, in parts for so many threads."""
+        outputs = range(self.block) if outputs is None else outputs
+        step = -(-len(outputs) // (count * PANEL)) * PANEL
+        step = max(PANEL, min(step, _MOST_ENTRIES // self.terms // PANEL * PANEL))
+        return [outputs[top : top + step] for top in range(0, len(outputs), step)]
 
 
 class Share:
@@ -120,13 +133,18 @@ class Share:
 
     def finish(self) -> None:
         """After the last `add`."""
-        if self._found is not None:
-            found, slabs = (
-                np.concatenate([np.zeros(0, np.uint64), *self._found]),
-                -(-self._shape.terms // _SLAB),
-            )
-            self._found, self._entries = None, self._allocate(4 * (slabs + len(found)))
-            call("sort_entries", found, len(found), slabs, self._entries)
+        if self._found is None:
+            return
+        size = -(-self._shape.terms // _SPAN), len(self.outputs), max(self._weights.values())
+        found, self._found, runs = self._found, None, np.zeros(size, np.int64)
+        listings = [_Listing(each.ctypes.data, len(each), *size[1:], runs.ctypes.data) for each in found]
+        for listing in listings:
+            call("count_entries", listing)
+        ends = np.cumsum(cells := -(-runs // _CELL)).reshape(size)
+        runs[:], self._span_ends = (ends - cells) * _CELL, ends[:, -1, -1].copy()
+        self._entries = self._allocate(_CELL_BYTES * max(1, int(self._span_ends[-1])))
+        for listing in listings:
+            call("sort_entries", listing, self._entries)
 
     def multiply(self, planes: Sequence[Plane], thin: Thin, sums: Sums) -> None:
         """Adds a `Step`'s product to this share's outputs among `sums`, which are those of a whole block."""
@@ -150,7 +168,7 @@ class Share:
             thin.ctypes.data, sums.ctypes.data, *thin.shape, thin.strides[0] // 4, sums.strides[0] // 8
         )
         if plane == "missing" and self._entries is not None:
-            call("multiply_entries", self._form(_ENTRIES, self._entries), operands)
+            call("multiply_entries", self._form(_ENTRIES, self._entries), self._span_ends, operands)
         else:
             kind, data = (_BYTES, self._bytes[plane]) if self._codes is None else (_CODES, self._codes)
             reach = max(CODINGS[plane]) * sum(self._weights.values())

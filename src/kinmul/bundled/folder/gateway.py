@@ -29,6 +29,7 @@ T = TypeVar("T")
 
 READERS, WRITERS = 16, 32  # threads. They are apart so that no read waits behind writes that are being synced
 PAGE = 1000
+LATER_PAGE = 10_000  # unless the caller names a size. Each page reads and sorts its whole folder again
 TICK_S, SILENT_TICKS = 30, 4  # for a silent caller. Ticks are counted, since this node may be paused
 _LISTING = {
     "list-type",
@@ -153,6 +154,8 @@ class Gateway:
     def _page(self, query: Mapping[str, str]) -> str:
         prefix, after = query.get("prefix", ""), query.get("continuation-token", query.get("start-after", ""))
         most = max(1, min(PAGE, int(query.get("max-keys", PAGE))))
+        if "continuation-token" in query and "max-keys" not in query:
+            most = LATER_PAGE
         return messages.page(self._objects.listing(prefix, after), prefix, query.get("delimiter", ""), most)
 
     async def _get(self, exchange: _Exchange, key: str) -> web.StreamResponse:

@@ -1,9 +1,10 @@
 """The few calls to etcd that the supervisors make, through its JSON gateway."""
 
 import contextlib
+import copy
 import json
 from base64 import b64decode, b64encode
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from http.client import HTTPException, HTTPSConnection
 from typing import Any
 
@@ -17,6 +18,13 @@ class Etcd:
 
     def __init__(self, members: Sequence[Node], credentials: Credentials) -> None:
         self.members, self._context = tuple(members), credentials.context(server=False)
+        self._kept: dict[Node, HTTPSConnection] | None = None
+
+    def for_one_thread(self) -> "Etcd":
+        """A copy that keeps its connections open. On a starved machine a handshake can take a second."""
+        own = copy.copy(self)
+        own._kept = {}
+        return own
 
     def call(self, method: str, **request: object) -> Any:
         return self._request("POST", f"/v3/{method}", json.dumps(request))
@@ -55,9 +63,8 @@ class Etcd:
     def _request(self, verb: str, path: str, body: str | None = None) -> Any:
         members, failures = self.members, []
         for index, member in enumerate(members):
-            connection = HTTPSConnection(member.host, member.port, timeout=1, context=self._context)
             try:
-                with contextlib.closing(connection):
+                with self._connection(member) as connection:
                     connection.request(verb, path, body)
                     answer = json.load(response := connection.getresponse())
                 if response.status != 200 or "error" in answer:
@@ -67,6 +74,17 @@ class Etcd:
             except (OSError, ValueError, HTTPException) as error:
                 failures.append(f"{member.name}: {error}")
         raise Unavailable(f"etcd did not answer {path} ({'; '.join(failures)})")
+
+    @contextlib.contextmanager
+    def _connection(self, member: Node) -> Iterator[HTTPSConnection]:
+        kept = self._kept.pop(member, None) if self._kept else None
+        connection = kept or HTTPSConnection(member.host, member.port, timeout=1, context=self._context)
+        with contextlib.ExitStack() as closing:
+            closing.callback(connection.close)
+            yield connection
+            if self._kept is not None:
+                self._kept[member] = connection
+                closing.pop_all()
 
 
 def _range(prefix: str) -> dict[str, str]:

@@ -7,7 +7,7 @@ import secrets
 import threading
 import time
 
-from kinmul.bundled.postgres import patroni
+from kinmul.bundled.postgres import patroni, silence
 from kinmul.bundled.postgres.etcd import Etcd
 from kinmul.bundled.postgres.server import Server
 from kinmul.errors import Unavailable
@@ -38,7 +38,12 @@ class Lease:
         self.value = ""  # empty until etcd has it, and this run's ID too
         self.expired = threading.Event()  # so the others may have taken this node for dead
         self._server, self._etcd, self._name = server, etcd, server.node.name
+        self._held: tuple[str, float] | None = None  # the lease's ID, and its age when it was last renewed
+        self._renewed = threading.Event()
         threading.Thread(target=self._keep, daemon=True).start()
+        threading.Thread(target=self._follow_renewals, daemon=True).start()
+        watch = silence.Watch(server.config, self._name, etcd.for_one_thread())
+        threading.Thread(target=watch.run, args=(self._depose_if_expired,), daemon=True).start()
 
     def all_are_empty(self) -> bool:
         """Whether no other node holds data either, or none did at some moment of this run.
@@ -64,17 +69,30 @@ class Lease:
             time.sleep(0.1)
 
     def _renew_until_expired(self, lease: str) -> None:
-        granted, written = time.monotonic(), ""
+        """Asks nothing else of etcd, since each further call would bring the expiry nearer."""
+        etcd, granted, written = self._etcd.for_one_thread(), time.monotonic(), ""
         while True:
             with contextlib.suppress(Unavailable):
-                if int(self._etcd.call("lease/keepalive", ID=lease)["result"].get("TTL", 0)) <= 0:
+                if int(etcd.call("lease/keepalive", ID=lease)["result"].get("TTL", 0)) <= 0:
                     return
                 if (value := f"{self._disk()} {self.run}") != written:
-                    self._etcd.put(PREFIX + self._name, value, lease)
+                    etcd.put(PREFIX + self._name, value, lease)
                     self.value = written = value
-                if time.monotonic() - granted > _LEASE_S:  # in a new etcd, the others need time to get theirs
-                    self._depose_expired_leader()
+                self._held = lease, time.monotonic() - granted
+                self._renewed.set()
             time.sleep(0.4)
+
+    def _follow_renewals(self) -> None:
+        """After each, the leader gives a sign of life, and the others see whether it still has a lease."""
+        etcd = self._etcd.for_one_thread()
+        while self._renewed.wait() and self._held:
+            self._renewed.clear()
+            lease, age_s = self._held
+            with contextlib.suppress(Unavailable):
+                if (leader := patroni.leader(etcd)) == self._name:
+                    silence.beat(etcd, self._name, lease)
+                elif leader and age_s > _LEASE_S:  # in a new etcd, the others need time to get their leases
+                    self._depose_if_expired(leader)
 
     def _disk(self) -> str:
         server = self._server
@@ -82,7 +100,6 @@ class Lease:
             return "data"
         return "emptied" if history.held_data(server.config, server.node, server.directory) else "new"
 
-    def _depose_expired_leader(self) -> None:
-        key, leader = patroni.LEADER_KEY, patroni.leader(self._etcd)
-        if leader and self._etcd.swap({key: leader, PREFIX + leader: None}, {key: None}):
-            log.warning("%s has been silent for %d s, and is deposed", leader, _LEASE_S)
+    def _depose_if_expired(self, leader: str) -> None:
+        if patroni.depose(self._etcd, leader, unless=PREFIX + leader):
+            log.warning("%s has fallen silent, and is deposed", leader)

@@ -49,6 +49,15 @@ def hand_over(etcd: Etcd, leader: str, successor: str) -> bool:
     return etcd.swap({LEADER_KEY: leader, _FAILOVER_KEY: None}, {LEADER_KEY: None, _FAILOVER_KEY: nomination})
 
 
+def depose(etcd: Etcd, leader: str, unless: str) -> bool:
+    """Frees the leader's lock, unless that key exists.
+
+    The standbys are told whom they replace, or each would first wait 2 s for a frozen leader's opinion.
+    """
+    notice = json.dumps({"leader": leader})
+    return etcd.swap({LEADER_KEY: leader, unless: None}, {LEADER_KEY: None, _FAILOVER_KEY: notice})
+
+
 def configure(server: Server, credentials: Credentials, etcd: Etcd) -> Path:
     """Writes the node's file. It has no `bootstrap` section, so Patroni can never start an empty ledger."""
     node, files = server.node, credentials

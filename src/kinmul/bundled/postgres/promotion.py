@@ -7,6 +7,7 @@ forgotten, no election can help, and `losses` has the candidate wait for the ope
 """
 
 import contextlib
+import itertools
 import os
 import signal
 import sys
@@ -28,6 +29,7 @@ from kinmul.supervision.private_files import write_private
 CONFIG_FILE = "promotion.toml"
 _FIRST_TIMELINE = 1  # of data that no primary of a replicated ledger has written to
 _POLL_S = 0.1
+_QUICK_POLLS = 30  # the first ones come four times as fast, since every user waits for them
 _MAX_POLLS = 6000  # then another node may try
 
 
@@ -118,13 +120,17 @@ def _may_begin_anew(etcd: Etcd, directory: Path, own: Standby, reached: Position
     return only_copy.exists() and own.position >= reached
 
 
+def _pause(polls: int) -> None:
+    time.sleep(_POLL_S / 4 if polls < _QUICK_POLLS else _POLL_S)
+
+
 def _poll(config: Config, candidate: Node, node: Node, votes: dict[str, Standby | None]) -> None:
     """Runs in a thread for each node, so that a frozen one delays nothing."""
-    while True:
+    for polls in itertools.count():
         standby = positions.standby(config, node)
         fenced = standby and (node == candidate or standby.sources <= {f"{candidate.host}:{candidate.port}"})
         votes[node.name] = standby if standby and standby.idle and fenced else None
-        time.sleep(_POLL_S)
+        _pause(polls)
 
 
 def _remove_partial_segments(data: Path, own: Standby) -> bool:
@@ -154,7 +160,7 @@ def main(directory: Path, name: str) -> None:
     votes: dict[str, Standby | None] = dict.fromkeys(nodes)
     claim, polling = timelines.Claim(etcd, name), False
     for polls in range(1, _MAX_POLLS):
-        time.sleep(_POLL_S)
+        _pause(polls)
         with contextlib.suppress(Unavailable):
             witnesses = claim.witnesses()
             for node in () if polling else nodes.values():

@@ -20,7 +20,7 @@ from kinmul.supervision.private_files import write_private
 _PREFIX = "/kinmul/timelines/"  # for each node, the highest claim that its disk holds
 _CLAIM = ""  # under the prefix: the latest claim, and a token that tells it from any other
 _FILE = "timeline"
-_POLL_S = 0.3
+_POLL_S = 0.15
 
 
 def witness(etcd: Etcd, directory: Path, name: str) -> None:

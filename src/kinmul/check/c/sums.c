@@ -140,23 +140,25 @@ int add_rows_avx2(const uint8_t *const *rows, int64_t height, int64_t width, con
 }
 
 /* For each row, how many of its codes have the low bit set, the high bit, and both: `out` is [height][3]. */
-__attribute__((target("popcnt"))) void count_bits(const uint8_t *packed, int64_t height, int64_t width,
-                                                  int64_t *out) {
-    const uint64_t low_bits = 0x5555555555555555;
-    for (int64_t row = 0; row < height; row++, packed += width, out += 3) {
-        int64_t all = 0, low = 0, both = 0;
-        for (int64_t byte = 0; byte < width; byte += 8) {
-            uint64_t word = 0;
-            if (byte + 8 <= width) memcpy(&word, packed + byte, 8);
-            else
-                for (int64_t i = byte; i < width; i++) word = word << 8 | packed[i];
-            all += __builtin_popcountll(word);
-            low += __builtin_popcountll(word & low_bits);
-            both += __builtin_popcountll(word & low_bits & word >> 1);
-        }
-        out[0] = low, out[1] = all - low, out[2] = both;
+#define COUNT_BITS(name, features)                                                                           \
+    __attribute__((target(features), optimize("O3"))) void name(const uint8_t *packed, int64_t height,       \
+                                                                int64_t width, int64_t *out) {               \
+        const uint64_t low_bits = 0x5555555555555555;                                                        \
+        for (int64_t row = 0; row < height; row++, packed += width, out += 3) {                              \
+            uint64_t word = 0;                                                                               \
+            for (int64_t i = width - width % 8; i < width; i++) word = word << 8 | packed[i];                \
+            uint64_t all = __builtin_popcountll(word), low = __builtin_popcountll(word & low_bits),          \
+                     both = __builtin_popcountll(word & low_bits & word >> 1);                               \
+            for (int64_t i = 0; i < width / 8; i++) {                                                        \
+                memcpy(&word, packed + 8 * i, 8);                                                            \
+                all += __builtin_popcountll(word), low += __builtin_popcountll(word & low_bits);             \
+                both += __builtin_popcountll(word & low_bits & word >> 1);                                   \
+            }                                                                                                \
+            out[0] = low, out[1] = all - low, out[2] = both;                                                 \
+        }                                                                                                    \
     }
-}
+COUNT_BITS(count_bits, "popcnt")
+COUNT_BITS(count_bits_wide, "popcnt,avx512vpopcntdq,avx512vl")
 
 /* For each trial, Σ left[a] · terms[a][b] · right[b] over the markers and genotypes, as 128 bits.
  *
@@ -178,6 +180,16 @@ void weigh_terms(const int32_t *left, const int32_t *right, int64_t stride, cons
             }
         }
         memcpy(out + trial * sizeof total, &total, sizeof total);
+    }
+}
+
+/* For each trial, Σ left · right over `count` sums, which the caller keeps from overflowing. */
+__attribute__((target("avx2"), optimize("O3"))) void
+multiply_sums(const int32_t *left, const int32_t *right, int64_t stride, int64_t count, int64_t *out) {
+    for (int trial = 0; trial < TRIALS; trial++, left += stride, right += stride) {
+        int64_t total = 0;
+        for (int64_t i = 0; i < count; i++) total += (int64_t)left[i] * right[i];
+        out[trial] = total;
     }
 }
 

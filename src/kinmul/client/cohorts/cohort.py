@@ -13,6 +13,7 @@ from kinmul.client.transport.transfer import Progress
 from kinmul.data.cohorts.name_lists import mostly_not_found
 from kinmul.data.cohorts.reading import Filters, Missing, Reading, with_options
 from kinmul.data.cohorts.sources import read_source
+from kinmul.data.labels import Marker
 from kinmul.errors import Unavailable
 from kinmul.protocol import models
 
@@ -22,8 +23,9 @@ TRIES = 20
 class Cohort:
     """A matrix of samples by markers that is stored in the service. `client.upload` makes one."""
 
-    def __init__(self, service: ServiceConnection, info: models.CohortInfo) -> None:
+    def __init__(self, service: ServiceConnection, info: models.CohortInfo, *, by_name: bool = False) -> None:
         self._service = service
+        self._by_name = by_name
         self.info = info
 
     def __repr__(self) -> str:
@@ -101,26 +103,36 @@ class Cohort:
         """Names the cohort. If another of your cohorts has this name, it loses it."""
         self._change(name=name)
 
-    def delete(self) -> None:
+    def delete(self, *, all_versions: bool | None = None) -> None:
         """Deletes the genotypes from the service. Jobs that were already accepted still finish.
 
         Cohorts that were filtered from it go too, except those of your own that have ever had a name.
+
+        Args:
+            all_versions: Of a cohort that has grown, deletes all versions that have no other name, and not
+                just this one. That is the default if `client.cohort` has found it by its name.
         """
-        self._service.delete(f"/cohorts/{self.id}")
+        everything = self._by_name if all_versions is None else all_versions
+        self._service.delete(f"/cohorts/{self.id}", all_versions=everything or None)
+
+    @property
+    def _copying_s(self) -> float:
+        """Naming or sharing a view first stores its chunks."""
+        return 2 * deriving.counting_s(self.info) if self.info.view else 0
 
     def _change_share(self, method: str, recipient: str) -> None:
-        self._service.change(method, path_of(f"shares/{self.id}", recipient))
+        self._service.change(method, path_of(f"shares/{self.id}", recipient), work_s=self._copying_s)
         self.info = self._service.call(models.CohortInfo, "GET", f"/cohorts/{self.id}")
 
-    def _open(self, missing: Missing) -> deriving.StoredSource:
-        return deriving.open_stored(self._service, self.info, missing)
+    def _open(self, missing: Missing, likely: list[Marker] | None = None) -> deriving.StoredSource:
+        return deriving.open_stored(self._service, self.info, missing, likely=likely)
 
     def _change(self, **fields: object) -> None:
         path = f"/cohorts/{self.id}"
         self.info = self._service.call(models.CohortInfo, "GET", path)
         for _ in range(TRIES):
             change = validated(models.CohortChange, revision=self.info.revision, **fields)
-            self.info = self._service.call(models.CohortInfo, "PATCH", path, change)
+            self.info = self._service.call(models.CohortInfo, "PATCH", path, change, work_s=self._copying_s)
             if self.info.model_dump(include=set(fields)) == fields:
                 return
         raise Unavailable(f"cohort {self.id} was changed by someone else during each of {TRIES} tries")

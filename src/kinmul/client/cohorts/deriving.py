@@ -4,28 +4,41 @@ The filters see only labels and counts. What they choose is noted here, and work
 into a new cohort, which is stored as an upload is.
 """
 
+import gc
 import uuid
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
 
-from kinmul.client.cohorts.upload import CONFIRMED_BYTES_S, abandon, has_labels, labels_of, with_labels
+from kinmul.client.cohorts.upload import (
+    CONFIRMED_BYTES_S,
+    abandon,
+    has_markers,
+    labels_of,
+    lists_of,
+    with_labels,
+)
+from kinmul.client.transport import ids
 from kinmul.client.transport.service import FAULTY_COORDINATOR, ServiceConnection, validated
 from kinmul.client.transport.transfer import Progress
 from kinmul.data import chunks
 from kinmul.data.cohorts.reading import Missing
 from kinmul.data.cohorts.source import refuse_missing
 from kinmul.data.cohorts.view import View
+from kinmul.data.id_blocks import IdList
 from kinmul.data.labels import UNKNOWN_ALLELE, UNNAMED, Marker, SourceLabels, Step, are_a_frames
 from kinmul.data.packing import MISSING
 from kinmul.data.tallies import SKIPPED, WEIGHT_BITS, Weights
 from kinmul.errors import Corrupt, Refused
-from kinmul.protocol import count_sums, models, numbers, receipts
+from kinmul.protocol import choices, count_sums, label_digests, models, numbers, receipts
 from kinmul.protocol.numbers import Numbers
 
 BATCH = 64  # chunks in one request. It is all that is done again if a coordinator fails
 WEIGHTS_BYTES = 5 << 19  # in one request, whose 4 MiB also hold its rows. That is about 500,000 markers
-TRIES = 3  # at an upload whose staged chunks turn out to be lost or damaged
+TRIES = 3  # at an upload whose chunks turn out to be lost or damaged
+
+Ids = tuple[Sequence[str] | None, Sequence[str] | None]
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -60,15 +73,45 @@ class _Counted:
 
 
 def fetch_labels(service: ServiceConnection, cohort: models.CohortInfo) -> models.Labels:
+    labels, (samples, families) = _fetch_labels(service, cohort)
+    return labels.model_copy(
+        update={"samples": samples and list(samples), "families": families and list(families)}
+    )
+
+
+def _fetch_labels(
+    service: ServiceConnection, cohort: models.CohortInfo, omit_ids: bool = False, omit_markers: bool = False
+) -> tuple[models.Labels, Ids]:
+    """The labels, and apart from them the IIDs and FIDs. Those that lie in blocks are fetched as needed."""
+    path, query = f"/cohorts/{cohort.id}", {"omit_ids" if omit_ids else "omit_id_blocks": True}
+    due = cohort.label_digests.copy()
+    if omit_markers:
+        query["omit_markers"] = True
+        del due["markers"]
     for _ in range(TRIES):
-        labels = service.call(models.Labels, "GET", f"/cohorts/{cohort.id}/labels", work_s=1)
-        if has_labels(cohort, labels):
-            return labels
+        labels = service.call(models.Labels, "GET", f"{path}/labels", query=query, work_s=1)
+        if omit_ids and has_markers(cohort, labels):
+            return labels, (None, None)
+        if (digests := label_digests.of_labels(labels)) == due:
+            return labels, (labels.samples, labels.families)
+        digest = cohort.label_digests.get("samples", "")
+        if "samples" not in labels.model_fields_set and digests | {"samples": digest} == due:
+            blocks = ids.open_blocks(service, path, cohort.samples, digest)
+            return labels, (IdList(blocks), IdList(blocks, families=True) if blocks.have_families() else None)
     raise Corrupt(f"the labels of cohort {cohort.id} are not those that were uploaded; {FAULTY_COORDINATOR}")
 
 
-def open_stored(service: ServiceConnection, cohort: models.CohortInfo, missing: Missing) -> StoredSource:
-    labels = fetch_labels(service, cohort)
+def open_stored(
+    service: ServiceConnection,
+    cohort: models.CohortInfo,
+    missing: Missing,
+    *,
+    omit_ids: bool = False,
+    likely: list[Marker] | None = None,
+) -> StoredSource:
+    """If the cohort's markers are the `likely` ones, they are not fetched."""
+    known = likely if likely and _are_its_markers(likely, cohort) else None
+    labels, (samples, families) = _fetch_labels(service, cohort, omit_ids, omit_markers=bool(known))
     earlier = (Step(**dict(step)) for step in labels.steps)
     stored = Step("stored", f"{cohort.id} (BLAKE3 {cohort.digest})", cohort.samples, cohort.markers, {})
     return StoredSource.of(
@@ -77,13 +120,22 @@ def open_stored(service: ServiceConnection, cohort: models.CohortInfo, missing: 
         name=f"cohort {cohort.name or cohort.id!r}",
         missing=missing,
         labels=SourceLabels(
-            labels.samples, labels.families, _markers(labels.markers, cohort.markers), labels.pedigree
+            samples, families, known or _markers(labels.markers, cohort.markers), labels.pedigree
         ),
         files=tuple(labels.sources),
         report={what: count for what, count in (labels.alignment or {}).items() if isinstance(count, int)},
         steps=(*earlier, stored),
         parent=cohort,
     )
+
+
+def _are_its_markers(markers: list[Marker], cohort: models.CohortInfo) -> bool:
+    """Only markers that have both alleles come back from the service just as they were sent."""
+    if len(markers) != cohort.markers or not cohort.has_marker_labels:
+        return False
+    lists = lists_of(markers)
+    has_alleles = all(lists.counted or [""]) and all(lists.other or [""])
+    return has_alleles and has_markers(cohort, models.Labels(markers=lists))
 
 
 def count_calls(
@@ -141,15 +193,19 @@ def derive(
 ) -> models.CohortInfo:
     """Stores what has been chosen as a cohort of this user's.
 
-    An unnamed one is made once, and found again until it is given a name.
+    An unnamed, private one is a view. It is made once, and found again until it is given a name.
     """
-    _refuse_missing(source)
-    completion = validated(models.Completion, digests=[], labels=labels_of(source), name=name, shared=shared)
+    refuse_stored_missing(source)
+    whole = validated(models.Completion, digests=[], labels=labels_of(source), name=name, shared=shared)
+    completion, id_blocks = ids.set_apart(whole)
+    lists = source.rows, source.columns, np.flatnonzero(source.swapped)
+    choice = b"" if name or shared else choices.encode(choices.Choice(*map(numbers.compress, lists)))
     request = models.NewUpload(
         key=uuid.uuid4().hex if name or shared else _key(source, completion),
         samples=source.samples,
         markers=source.markers,
         parent=source.parent.id,
+        view=models.NewView(digest=chunks.digest(choice), size=len(choice)) if choice else None,
     )
     # Commands with the same filters share an unnamed upload, and one that is refused gives it up.
     may_pass = ("bad-input",) if name or shared else ("bad-input", "not-found")
@@ -157,8 +213,11 @@ def derive(
     while not (cohort := (upload := service.call(models.Upload, "POST", "/uploads", request)).cohort):
         tries += 1
         try:
+            ids.send(service, upload.id, completion.ids, id_blocks)
             digests = _make_chunks(service, source, upload, progress)
-            body = completion.model_copy(update={"digests": digests, "namings": upload.namings})
+            body = completion.model_copy(
+                update={"digests": digests, "namings": upload.namings, "choice": choice.decode()}
+            )
             work_s = 2 + source.samples * chunks.row_bytes(source.markers) / CONFIRMED_BYTES_S
             path = f"/uploads/{upload.id}/complete"
             cohort = service.call(models.CohortInfo, "POST", path, body, work_s=work_s)
@@ -173,7 +232,7 @@ def derive(
         except Corrupt:
             abandon(service, upload)
             raise
-    return with_labels(service, cohort, completion.labels, is_own=bool(name or shared))
+    return with_labels(service, cohort, whole.labels, is_own=bool(name or shared))
 
 
 def _make_chunks(
@@ -223,7 +282,7 @@ def _work_s(parent: models.CohortInfo, rows: Numbers) -> float:
     return 2 + 2 * touched * chunks.CHUNK_BYTES / CONFIRMED_BYTES_S
 
 
-def _refuse_missing(source: StoredSource) -> None:
+def refuse_stored_missing(source: StoredSource) -> None:
     if source.missing == "refuse" and source.parent.missing:
         missing = source.count_codes()[:, MISSING]
         if missing.any():
@@ -246,4 +305,10 @@ def _markers(lists: models.Markers, count: int) -> list[Marker] | None:
     ):  # a PLINK .raw file, for one, names only the counted allele
         alleles = [[allele or UNKNOWN_ALLELE for allele in given] for given in alleles]
     places = lists.chromosomes or blank, lists.positions or [0] * count
-    return list(map(Marker, lists.names or [UNNAMED] * count, *places, *alleles))
+    collects = gc.isenabled()
+    gc.disable()  # or going through the growing list again and again takes four times as long as making it
+    try:
+        return list(map(Marker, lists.names or [UNNAMED] * count, *places, *alleles))
+    finally:
+        if collects:
+            gc.enable()

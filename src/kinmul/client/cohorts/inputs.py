@@ -20,19 +20,24 @@ def read_inputs(a: Input, b: Input | None, reading: Reading) -> list[Source]:
     sides = [a] if b is None or _same(a, b) else [a, b]
     each = replace(read_lists(reading).by_calls(), align=reading.align and len(sides) == 2)
 
-    def open_side(side: Input) -> Source:
-        if isinstance(side, Cohort):
-            absent.refuse_stored_gaps(stored := side._open(reading.missing), side.info.missing, each)
-            return read_source(stored, each)
-        return read_source(side, each)
+    # In turn, since each takes all the cores and much memory. A stored cohort often has a file's markers.
+    read = [side if isinstance(side, Cohort) else read_source(side, each) for side in sides]
+    likely = next((side.labels.markers for side in read if isinstance(side, Source)), None)
 
-    opened = [open_side(side) for side in sides]  # in turn, since each takes all the cores and much memory
+    def open_stored(cohort: Cohort) -> Source:
+        absent.refuse_stored_gaps(stored := cohort._open(reading.missing, likely), cohort.info.missing, each)
+        return read_source(stored, each)
+
+    opened = [open_stored(side) if isinstance(side, Cohort) else side for side in read]
     if len(opened) == 2:
         for one, other in (opened, opened[::-1]):
             refuse_borrowed_lines(each.keep, one.labels, other.labels, other.name)
+        (left, right), found = opened, None
         if each.align:
-            opened = list(absent.settle_sites(opened[0], opened[1], each))
-        opened = list(match(*opened, align=each.align, allow_marker_loss=reading.allow_marker_loss))
+            left, right, found = absent.settle_sites(left, right, each)
+        opened = list(
+            match(left, right, align=each.align, allow_marker_loss=reading.allow_marker_loss, found=found)
+        )
     return filter_by_calls(opened, reading)
 
 

@@ -4,6 +4,7 @@ import math
 import threading
 import time
 from collections.abc import Callable, Iterator
+from dataclasses import dataclass
 from typing import Any
 
 import httpx
@@ -54,10 +55,16 @@ class Sender:
             urls = self._urls(chunk)
             url = next((each for each in urls if address(each) == attempt.endpoint), urls[0])
             try:
-                with connections.sending() as http:
-                    status, text = _exchange(
-                        http, url, data, digest, attempt, timeout_s, self._part, lambda: self._is_closed
-                    )
+                status, text = _exchange(
+                    connections.sending,
+                    url,
+                    data,
+                    digest,
+                    attempt,
+                    timeout_s,
+                    self._part,
+                    lambda: self._is_closed,
+                )
                 if status in (httpx.codes.FORBIDDEN, httpx.codes.NOT_FOUND):
                     raise _Stale(text or "it does not take this URL")
                 if status == httpx.codes.INSUFFICIENT_STORAGE:
@@ -79,11 +86,14 @@ class Sender:
                     ) from None
                 raise
 
-        gateways = [address(url) for url in self._urls(chunk)]
+        gateways = [*map(address, signed := self._urls(chunk))]
         first = chunk % len(gateways)
         # Each is listed twice, since a second attempt may reach another of its processes.
         connections.uploads.call_blocking(
-            2 * (gateways[first:] + gateways[:first]), send, timeout_s=timeout_s
+            2 * (gateways[first:] + gateways[:first]),
+            send,
+            timeout_s=timeout_s,
+            frozen_at=connections.watching_gateways(signed),
         )
         connections.uploaded_bytes += len(data)
         seconds = time.monotonic() - began
@@ -116,6 +126,16 @@ class Sender:
             self._signed.pop(chunk // BATCH, None)
 
 
+@dataclass
+class _Repeatable:
+    """A body that can be sent again, if a connection turns out to have been closed."""
+
+    parts: Callable[[], Iterator[Any]]
+
+    def __iter__(self) -> Iterator[Any]:
+        return self.parts()
+
+
 def _exchange(
     http: httpx.Client,
     url: str,
@@ -136,9 +156,8 @@ def _exchange(
     url, _, proof = url.partition("#")
     headers = {"Content-Length": str(len(data)), models.DIGEST_HEADER: digest}
     guard = {"trace": GatewayGuard(proof, timeout_s)} if url.startswith("http:") else {}
-    request = http.build_request(
-        "PUT", url, content=parts(), headers=headers, timeout=timeout_s, extensions=guard
-    )
+    extensions = {"timeout": httpx.Timeout(timeout_s).as_dict(), **guard}
+    request = httpx.Request("PUT", url, content=_Repeatable(parts), headers=headers, extensions=extensions)
     with translating(url):
         reply = http.send(request)
     return reply.status_code, reply.text[:400]

@@ -8,20 +8,25 @@ import uuid
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import ExitStack, closing, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, nullcontext, suppress
 from functools import partial
+from operator import itemgetter
 from pathlib import Path
 
 from kinmul.client.cohorts.sending import Sender
+from kinmul.client.transport import ids
 from kinmul.client.transport.service import FAULTY_COORDINATOR, ServiceConnection, validated
 from kinmul.client.transport.transfer import Progress
 from kinmul.data import chunks
 from kinmul.data.cohorts.chromosomes import needed_pedigree
 from kinmul.data.cohorts.source import Source
+from kinmul.data.labels import Marker
 from kinmul.errors import Corrupt, KinmulError, Refused, Unavailable
 from kinmul.protocol import label_digests, label_limits, models
 
-FIRST_STREAMS, STREAMS = 16, 48  # a stream idles for a round trip and the store's own delay after each chunk
+# A stream idles for a round trip and the store's own delay after each chunk. If that is 0.3 s, 350 MB/s need
+# 75 of them. On a slow link or store, so many would only lengthen the queue.
+FIRST_STREAMS, STREAMS, FAST_STREAMS = 16, 48, 96
 HELD_BYTES = 128 << 20  # by all streams, which matters where one sample is larger than the usual chunk
 SAVING_ON_SLOW_LINKS = 0.03
 SAMPLED_EVERY = 16  # chunks, to see whether they have become worth compressing
@@ -36,15 +41,23 @@ def upload(
     service: ServiceConnection, source: Source, *, name: str | None, shared: bool, progress: Progress | None
 ) -> models.CohortInfo:
     # Made first, so that a bad name or too many labels are refused before any chunk is sent.
-    completion = validated(models.Completion, digests=[], labels=labels_of(source), name=name, shared=shared)
+    whole = validated(models.Completion, digests=[], labels=labels_of(source), name=name, shared=shared)
+    completion, id_blocks = ids.set_apart(whole)
     label_limits.refuse_too_large(completion.labels)
-    with _key(source, completion) as key:
-        cohort = _Upload(service, source, key).run(completion, progress)
-    return with_labels(service, cohort, completion.labels, is_own=True)
+    is_long = chunks.chunk_count(source.samples, source.markers) >= WORTH_RESUMING
+    with remembered_key(source, completion) if is_long else nullcontext(uuid.uuid4().hex) as key:
+        first = chunks.digest(source.packed(*next(source.spans())).ravel().data)
+        request = models.NewUpload(key=key, samples=source.samples, markers=source.markers, first_chunk=first)
+        cohort = Uploader(service, source, request, id_blocks).run(completion, progress)
+    return with_labels(service, cohort, whole.labels, is_own=True)
 
 
 def has_labels(cohort: models.CohortInfo, labels: models.Labels) -> bool:
     return cohort.label_digests == label_digests.of_labels(labels)
+
+
+def has_markers(cohort: models.CohortInfo, labels: models.Labels) -> bool:
+    return cohort.label_digests.get("markers") == label_digests.of_markers(labels.markers).get("markers")
 
 
 def with_labels(
@@ -97,30 +110,34 @@ class _Arrivals:
             )
 
 
-class _Upload:
-    def __init__(self, service: ServiceConnection, source: Source, key: str) -> None:
-        self._service, self._source = service, source
-        self._spans = list(source.spans())
-        first = chunks.digest(self._packed(0))
-        self._request = models.NewUpload(
-            key=key, samples=source.samples, markers=source.markers, first_chunk=first
-        )
-        self._digests = [""] * len(self._spans)
+class Uploader:
+    def __init__(
+        self,
+        service: ServiceConnection,
+        source: Source,
+        request: models.NewUpload,
+        id_blocks: Sequence[bytes] = (),
+    ) -> None:
+        self._service, self._source, self._request = service, source, request
+        self._spans, self._id_blocks = list(source.spans()), id_blocks
+        self.digests = [""] * len(self._spans)
+        self.further_work_s = 0.0  # that the completion may take, besides its chunks
         self._compresses = True  # until a chunk turns out not to be worth it
 
     def run(self, completion: models.Completion, progress: Progress | None) -> models.CohortInfo:
         """Starts afresh if an earlier, interrupted run has completed this upload with other genotypes."""
         if not (upload := self._begin_or_resume()).cohort:
-            cohort = self._finish(upload, completion, progress)
-            if cohort.digest == chunks.cohort_digest(cohort.samples, cohort.markers, self._digests):
+            cohort = self.finish(upload, completion, progress)
+            if cohort.digest == chunks.cohort_digest(cohort.samples, cohort.markers, self.digests):
                 return cohort
         self._request = self._request.model_copy(update={"key": uuid.uuid4().hex})
-        return self._finish(self._begin_or_resume(), completion, progress)
+        return self.finish(self._begin_or_resume(), completion, progress)
 
-    def _finish(
+    def finish(
         self, upload: models.Upload, completion: models.Completion, progress: Progress | None
     ) -> models.CohortInfo:
         try:
+            ids.send(self._service, upload.id, completion.ids, self._id_blocks)
             self._send_all(upload, progress)
             return self._complete(upload, completion)
         except Refused:
@@ -144,24 +161,24 @@ class _Upload:
         ) as arrivals:
 
             def send(number: int) -> None:
-                self._digests[number] = digest = chunks.digest(packed := self._packed(number))
+                self.digests[number] = digest = chunks.digest(packed := self._packed(number))
                 if number not in staged and digest not in stored:
                     self._put(sender, number, packed)
                 elif number not in staged and upload.chunks > 1:
                     arrivals.add(number, digest)
 
             with closing(sender):
-                self._for_each(send, range(upload.chunks), progress)
+                self._for_each(sender, send, range(upload.chunks), progress)
 
     def _send_again(self, upload: models.Upload, numbers: Sequence[int]) -> None:
         sender = Sender(self._service, upload)
 
         def send(number: int) -> None:
-            self._digests[number] = chunks.digest(packed := self._packed(number))
+            self.digests[number] = chunks.digest(packed := self._packed(number))
             self._put(sender, number, packed)
 
         with closing(sender):
-            self._for_each(send, numbers)
+            self._for_each(sender, send, numbers)
 
     def _put(self, sender: Sender, number: int, packed: memoryview) -> None:
         data: chunks.Bytes = packed
@@ -169,19 +186,31 @@ class _Upload:
             least_saving = SAVING_ON_SLOW_LINKS if sender.is_slow else chunks.WORTHWHILE_SAVING
             data = chunks.compress(packed, self._source.markers, least_saving)
             self._compresses = data is not packed
-        sender.put(number, data, self._digests[number])
+        sender.put(number, data, self.digests[number])
 
     def _for_each(
-        self, send: Callable[[int], None], numbers: Sequence[int], progress: Progress | None = None
+        self,
+        sender: Sender,
+        send: Callable[[int], None],
+        numbers: Sequence[int],
+        progress: Progress | None = None,
     ) -> None:
         """A late chunk holds up only its own stream. Streams are added as chunks arrive, so that little goes
         over a slow link uncompressed.
         """
         size = chunks.chunk_bytes(self._source.samples, self._source.markers, 0)
-        most = max(2, min(STREAMS, HELD_BYTES // size))
+        most = max(2, min(FAST_STREAMS, HELD_BYTES // size))
         pool, window = ThreadPoolExecutor(most, "kinmul-chunk"), threading.Semaphore(min(most, FIRST_STREAMS))
         sending: deque[Future[None]] = deque()
-        done = 0
+        done, streams, counting = 0, min(most, FIRST_STREAMS), threading.Lock()
+
+        def release(_: object) -> None:
+            nonlocal streams
+            with counting:
+                wanted = min(most, STREAMS if sender.is_slow else FAST_STREAMS)
+                streams += (change := (streams < wanted) - (streams > wanted))
+            if change >= 0:
+                window.release(1 + change)
 
         def report(wait: bool) -> None:
             nonlocal done
@@ -192,13 +221,11 @@ class _Upload:
                     progress(done, len(numbers))
 
         try:
-            for count, number in enumerate(numbers):
+            for number in numbers:
                 window.acquire()
                 report(wait=False)
                 sending.append(pool.submit(send, number))
-                sending[-1].add_done_callback(
-                    partial(lambda n, _: window.release(n), 1 + (count < most - FIRST_STREAMS))
-                )
+                sending[-1].add_done_callback(release)
             report(wait=True)
         finally:
             pool.shutdown(wait=False, cancel_futures=True)
@@ -207,12 +234,13 @@ class _Upload:
         """Sends again what the store has lost meanwhile, or what went with the earlier cohort."""
         path, everything = f"/uploads/{upload.id}/complete", range(upload.chunks)
         work_s = 2 + self._source.samples * chunks.row_bytes(self._source.markers) / CONFIRMED_BYTES_S
+        work_s += self.further_work_s
         deadline = time.monotonic() + self._service.timeout_s + 4 * work_s
         # If all are there and some are wrong, an earlier run may have sent another version of the file.
         suspects = [some for some in (upload.staged, everything) if some]
         earlier, seen = upload.earlier and upload.earlier.id, upload
         while True:
-            fields = {"digests": self._digests, "earlier": earlier, "namings": seen.namings}
+            fields = {"digests": self.digests, "earlier": earlier, "namings": seen.namings}
             body = completion.model_copy(update=fields)
             try:
                 return self._service.call(
@@ -228,28 +256,32 @@ class _Upload:
                     continue
                 again = set(everything).difference(seen.staged)
                 if refusal and not again:
-                    if not suspects:
+                    if not (suspects and models.SEND_AGAIN in str(error)):
                         raise
                     again = set(suspects.pop(0))
                 self._send_again(upload, sorted(again))
                 earlier = None
 
 
+def lists_of(markers: list[Marker] | None) -> models.Markers:
+    if not markers:
+        return models.Markers()
+    fields = ("names", "chromosomes", "positions", "counted", "other")
+    # `zip` would make an iterator for each marker, and Python would search them all for cycles many times.
+    lists = {field: list(map(itemgetter(place), markers)) for place, field in enumerate(fields)}
+    if not markers[0].counted:  # a DataFrame or DataArray, which may have only names
+        lists = {field: values for field, values in lists.items() if any(values)}
+    return validated(models.Markers, **lists)
+
+
 def labels_of(source: Source) -> models.Labels:
-    labels, markers = source.labels, models.Markers()
-    if labels.markers:
-        columns = map(list, zip(*labels.markers, strict=True))
-        fields = ("names", "chromosomes", "positions", "counted", "other")
-        lists = dict(zip(fields, columns, strict=True))
-        if not labels.markers[0].counted:  # a DataFrame or DataArray, which may have only names
-            lists = {field: values for field, values in lists.items() if any(values)}
-        markers = validated(models.Markers, **lists)
+    labels = source.labels
     return validated(
         models.Labels,
-        samples=labels.samples,
-        families=labels.families,
+        samples=labels.samples and list(labels.samples),
+        families=labels.families and list(labels.families),
         pedigree=needed_pedigree(source),
-        markers=markers,
+        markers=lists_of(labels.markers),
         alignment=source.report or None,
         sources=list(source.files),
         steps=[step._asdict() for step in source.steps],
@@ -257,18 +289,15 @@ def labels_of(source: Source) -> models.Labels:
 
 
 @contextmanager
-def _key(source: Source, completion: models.Completion) -> Iterator[str]:
+def remembered_key(source: Source, completion: models.Completion, append_to: str = "") -> Iterator[str]:
     """The upload's key. It is kept in a file until the upload ends, for the next try with the same source.
 
     Tries share a key only if they agree on labels, name and sharing, since either's completion may count.
     """
     key = uuid.uuid4().hex
-    if chunks.chunk_count(source.samples, source.markers) < WORTH_RESUMING:
-        yield key
-        return
     import filelock  # only here, since it slows the start of every command
 
-    described = f"{source.samples} {source.markers} {completion.model_dump_json()}"
+    described = f"{source.samples} {source.markers} {completion.model_dump_json()}{append_to}"
     fingerprint = chunks.digest(described.encode() + source.packed(0, 64).tobytes())
     path = Path(os.environ.get("XDG_CACHE_HOME") or "~/.cache", "kinmul", "uploads", fingerprint).expanduser()
     lock = path.with_suffix(".lock")

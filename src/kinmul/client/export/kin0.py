@@ -3,19 +3,21 @@
 import json
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import asdict
-from functools import partial
+from itertools import compress, repeat
 from pathlib import Path
+from typing import cast
 
 import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.analyses.kinship import PAIR, degree_numbers, six_digits
 from kinmul.analyses.review import Review, Reviewer
-from kinmul.client.export import lines
+from kinmul.client.export import lines, pcs
 from kinmul.client.export.destinations import check_text, open_text, sidecar, together, whole_text
 from kinmul.client.export.lines import Column, Names
 from kinmul.client.tiles import records
-from kinmul.client.tiles.stored import Described
+from kinmul.client.tiles.stored import Described, StoredResult
+from kinmul.data.labels import refuse_control_characters
 from kinmul.errors import Refused
 from kinmul.protocol.models import PoorlyCalled
 
@@ -33,8 +35,10 @@ def save(
     """Writes the pairs, with their provenance and any `lists` of samples. Returns their number and review."""
     for each in (path, *lists):
         check_text(each)
-    count = 0
-    with together(path, *lists, sidecar(path)) as (draft, *others, notes), open_text(draft) as file:
+    count, model = 0, [pcs.beside(path)] * pcs.has_model(pairs)
+    with together(path, *lists, *model, sidecar(path)) as (draft, *others, notes), open_text(draft) as file:
+        if model:
+            pcs.write(cast(StoredResult, pairs), others.pop())
         for other, samples in zip(others, lists.values(), strict=True):
             with open_text(other) as listed:
                 listed.writelines(_sample_lines(pairs, samples))
@@ -55,9 +59,8 @@ def save(
 
 def text(pairs: Described, tiles: Iterable[NDArray[np.void]]) -> Iterator[tuple[int, bytes]]:
     """The file in parts, each with its number of pairs."""
-    who, rows, columns = pairs.id_columns()
-    yield 0, f"#{who}\tNSNP\tHETHET\tIBS0\tKINSHIP\tDEGREE\n".encode()
-    yield from lines.of_records(_sorted_runs(tiles), partial(_columns, *lines.names_of(rows, columns)))
+    yield 0, f"#{pairs.id_columns([], [])[0]}\tNSNP\tHETHET\tIBS0\tKINSHIP\tDEGREE\n".encode()
+    yield from lines.of_pairs(pairs, _sorted_runs(tiles), _columns)
 
 
 def check_unrelated(path: Path, *, one_cohort: bool) -> None:
@@ -76,22 +79,26 @@ def save_samples(pairs: Described, rows: list[int], path: Path) -> int:
 
 
 def _sample_lines(pairs: Described, rows: list[int]) -> Iterator[str]:
-    ids = pairs.identities()[0]
-    families = ids.get("FID1") or ["0"] * pairs.shape[0]
-    left_out = np.ones(len(families), bool)
-    left_out[rows] = False
-    dropped = {(families[row], ids["IID1"][row]) for row in np.flatnonzero(left_out).tolist()}
-    if shared := dropped.intersection((families[row], ids["IID1"][row]) for row in rows):
+    """`rows` are in order."""
+    ids, kept = pairs.ids[0], np.zeros(pairs.shape[0], bool)
+    kept[rows] = True
+
+    def named(wanted: NDArray[np.bool_]) -> Iterator[tuple[str, str]]:
+        everybody = zip(ids.families or repeat("0"), ids.samples or map(str, range(len(kept))), strict=False)
+        return compress(everybody, wanted.tobytes())
+
+    refuse_control_characters(ids.samples, ids.families)  # which earlier versions stored
+    if shared := set(named(~kept)).intersection(named(kept)):
         raise Refused(
             "bad-input",
             f"the unrelated set cannot be listed by ID: {min(shared)[1]!r} means a sample in it and one that "
             "is left out; give each sample an ID of its own, or take the rows from `pairs.unrelated()`",
         )
-    return (f"{families[row]}\t{ids['IID1'][row]}\n" for row in rows)
+    return (f"{fid}\t{iid}\n" for fid, iid in named(kept))
 
 
 def in_order(tiles: Iterable[NDArray[np.void]]) -> NDArray[np.void]:
-    return records.in_order(np.concatenate([np.empty(0, PAIR), *tiles]))
+    return records.in_order(np.concatenate(list(tiles) or [np.empty(0, PAIR)]))
 
 
 def _sorted_runs(tiles: Iterable[NDArray[np.void]]) -> Iterator[NDArray[np.void]]:
@@ -105,11 +112,9 @@ def _sorted_runs(tiles: Iterable[NDArray[np.void]]) -> Iterator[NDArray[np.void]
     yield in_order(held)
 
 
-def _columns(first: Names, second: Names, pairs: NDArray[np.void]) -> list[Column]:
+def _columns(pairs: NDArray[np.void]) -> list[Column]:
     names, degrees = degree_numbers(pairs)
     return [
-        Column(pairs["row"], first),
-        Column(pairs["column"], second),
         *(Column(pairs[name]) for name in ("nsnp", "hethet", "ibs0")),
         Column(six_digits(pairs), digits=6),
         Column(degrees, Names(names)),

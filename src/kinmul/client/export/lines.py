@@ -1,11 +1,13 @@
 """Turns columns of names and numbers into tab-separated lines, on all cores."""
 
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from kinmul.client.tiles.stored import Described
 from kinmul.data.native import library
 from kinmul.data.threads import in_order, threads_for
 
@@ -33,9 +35,26 @@ class Column(NamedTuple):
     digits: int = 0  # up to 10
 
 
-def names_of(rows: Sequence[str], columns: Sequence[str]) -> tuple[Names, Names]:
-    first = Names(rows)
-    return first, first if columns is rows else Names(columns)
+def of_pairs(
+    result: Described, runs: Iterable[NDArray[Any]], columns: Callable[[NDArray[Any]], Sequence[Column]]
+) -> Iterator[tuple[int, bytes]]:
+    """As `of_records`, after the IDs of each record's "row" and "column". No other IDs are fetched."""
+    for run in runs:
+        named = [np.bincount(run[field]).astype(bool) for field in ("row", "column")]
+        _, *ids = result.id_columns(*(np.flatnonzero(side).tolist() for side in named))
+        names = [Names(side or [""]) for side in ids]
+        places = [side.cumsum(dtype=np.int32) - 1 for side in named]
+        yield from of_records([run], partial(_named, names, places, columns))
+
+
+def _named(
+    names: Sequence[Names],
+    places: Sequence[NDArray[np.int32]],
+    columns: Callable[[NDArray[Any]], Sequence[Column]],
+    some: NDArray[Any],
+) -> list[Column]:
+    who = [Column(places[side][some[field]], names[side]) for side, field in enumerate(("row", "column"))]
+    return [*who, *columns(some)]
 
 
 def of_records(

@@ -65,7 +65,8 @@ def _save_npy(table: Table, path: Path, progress: Progress | None) -> None:
                 f"{path} needs {needed:,} bytes and its disk has {free:,}; .zarr takes about a third",
             )
         npy.write(table, draft, progress)
-        notes.write_text(json.dumps(attributes(table), indent=1))
+        with notes.open("w") as file:  # in pieces, since there may be millions of IDs
+            json.dump(attributes(table), file, indent=1)
 
 
 def _save_zarr(table: Table, path: Path, progress: Progress | None) -> None:

@@ -66,7 +66,7 @@ class Scores(StoredResult):
         return paths
 
     def _ids(self) -> dict[str, list[str]]:
-        ids = self.identities()[0]
+        ids = self.identities(columns=[])[0]
         return {"FID": ids.get("FID1") or ["0"] * self.shape[0], "IID": ids["IID1"]}
 
     @cached_property
@@ -139,7 +139,8 @@ class Components(Scores):
         trains = np.full(self.shape[0], asked.train is None)
         trains[numbers.from_text(asked.train, len(trains)) if asked.train else []] = True
         wanted = Pca.of(asked.pcs or COMPONENTS, trains, asked.max_passes or PASSES)
-        if msgspec.convert(self.provenance["plan"]["reducer"], Pca) != wanted:
+        planned = msgspec.convert(self.provenance["plan"]["reducer"], Pca)
+        if planned != msgspec.structs.replace(wanted, version=planned.version):
             raise Corrupt(
                 f"job {self.outline.job} has other components or training samples than were asked for; "
                 "submit it again, and tell the operator"

@@ -1,4 +1,4 @@
-"""Reads a relationship matrix from Python, and writes it as GCTA or GEMMA takes it."""
+"""Reads a relationship matrix from Python, and writes it as GCTA, GEMMA or SAIGE takes it."""
 
 import json
 import os
@@ -7,13 +7,14 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from itertools import cycle, groupby, islice
 from pathlib import Path
-from typing import TYPE_CHECKING, Literal, Self, cast
+from typing import TYPE_CHECKING, Any, Literal, Self, cast
 
 import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.analyses import grm, storage
 from kinmul.client import facts
+from kinmul.client.export import pcs, saige
 from kinmul.client.export.destinations import check_file, open_text, together
 from kinmul.client.export.grm_notes import method_in
 from kinmul.client.export.lines import Column, of_records
@@ -29,11 +30,11 @@ from kinmul.protocol import models
 if TYPE_CHECKING:
     import pandas
 
-Format = Literal["gcta", "gemma"]
+Format = Literal["gcta", "gemma", "saige"]
 
 _BLOCK_ENTRIES = 1 << 23  # that are gathered before they are written, so that each write is long
 _BUFFER_BYTES = 2 << 20
-_OWN_ENDINGS = {".bin", ".sp", ".txt", ".txt.gz"}  # of the files that hold a matrix, after PREFIX.grm
+_OWN_ENDINGS = {".bin", ".mtx", ".sp", ".txt", ".txt.gz"}  # of the files that hold a matrix, after PREFIX.grm
 _MAIN_ENDINGS = (*sorted(_OWN_ENDINGS), "", ".gz", ".zst")  # GCTA's and plink2's text goes by the .grm.id too
 
 
@@ -81,6 +82,7 @@ class RelationshipMatrix(TiledMatrix[np.float64]):
             sparse: Writes PREFIX.grm.sp instead, with the diagonal and the entries of at least this value.
                 Giving the cutoff to `kinmul.grm` instead saves storing and downloading the others.
             format: "gemma" writes PREFIX.grm.txt instead: the whole square as text, for `gemma -k`.
+                "saige" goes with `sparse`, and writes PREFIX.grm.mtx and .grm.mtx.sampleIDs.txt.
             progress: Is called with the number of tiles read, and their total.
         """
         if sparse is not None and not np.isfinite(sparse := float(sparse)):
@@ -91,7 +93,7 @@ class RelationshipMatrix(TiledMatrix[np.float64]):
             elif sparse is None:
                 self._write_triangles(drafts, progress)
             else:
-                _write_sparse(drafts[0], self._reaching(sparse, progress))
+                _write_sparse(self, drafts, format, self._reaching(sparse, progress))
 
     def _expand(self, data: bytes) -> NDArray[np.float64]:
         return np.asarray(self._layers(data)[0])
@@ -166,15 +168,21 @@ class SparseRelationshipMatrix(StoredResult):
 
         return pandas.DataFrame(self.read())
 
-    def save(self, prefix: str | os.PathLike[str], *, progress: Progress | None = None) -> None:
-        """Downloads the entries, in GCTA's sparse format.
+    def save(
+        self, prefix: str | os.PathLike[str], *, format: Format = "gcta", progress: Progress | None = None
+    ) -> None:
+        """Downloads the entries, in the sparse format of GCTA's fastGWA or of SAIGE.
 
         Args:
             prefix: The files are PREFIX.grm.sp and .grm.id, with the provenance in .grm.json.
+            format: "saige" writes PREFIX.grm.mtx and .grm.mtx.sampleIDs.txt in place of the first.
             progress: Is called with the number of tiles read, and their total.
         """
-        with _drafts(self, files(Path(prefix), sparse=True), self.outline.minimum) as drafts:
-            _write_sparse(drafts[0], self._bands(progress))
+        paths = files(Path(prefix), sparse=True, format=format, method=method_of(self))
+        with _drafts(self, paths, self.outline.minimum) as drafts:
+            _write_sparse(self, drafts, format, self._bands(progress))
+            if pcs.has_model(self):
+                pcs.write(self, drafts[-1])
 
     def _bands(self, progress: Progress | None) -> Iterator[NDArray[np.void]]:
         if self._is_small:
@@ -193,15 +201,18 @@ def open_matrix(
     return (RelationshipMatrix if manifest.minimum is None else SparseRelationshipMatrix)(service, manifest)
 
 
-def files(prefix: Path, *, sparse: bool, format: Format = "gcta") -> list[Path]:
+def files(prefix: Path, *, sparse: bool, format: Format = "gcta", method: str = "gcta") -> list[Path]:
     """The paths that `save` writes. The matrix is listed first, and is the last to be renamed into place."""
-    if format not in ("gcta", "gemma"):
-        raise Refused("bad-input", f"the format is 'gcta' or 'gemma', not {format!r}")
+    if format not in ("gcta", "gemma", "saige"):
+        raise Refused("bad-input", f"the format is 'gcta' or 'gemma', or 'saige' if sparse, not {format!r}")
+    if format == "saige" and not sparse:
+        raise Refused("bad-input", "SAIGE's format holds a sparse matrix; give a cutoff with --sparse")
     if sparse and format == "gemma":
         raise Refused("bad-input", "GEMMA's format holds the whole matrix; leave out --sparse or --format")
     if prefix.name in ("", ".."):
         raise Refused("bad-input", f"{prefix} is a folder; give a prefix, such as {prefix / 'york'}")
     endings = ["txt"] if format == "gemma" else ["sp"] if sparse else ["bin", "N.bin"]
+    endings = (saige.ENDINGS if format == "saige" else endings) + ["pcs"] * (method == "pc-relate")
     if prefix.suffix == ".gz":
         if format != "gemma":
             raise Refused("bad-input", f"{prefix}: GCTA reads its files only uncompressed; leave out .gz")
@@ -212,8 +223,8 @@ def files(prefix: Path, *, sparse: bool, format: Format = "gcta") -> list[Path]:
     return paths
 
 
-def method_of(result: StoredResult) -> grm.Method:
-    return cast(dict[str, grm.Method], result.provenance["plan"]["reducer"])["method"]
+def method_of(result: StoredResult) -> str:
+    return cast(dict[str, str], result.provenance["plan"]["reducer"])["method"]
 
 
 def _markers(result: StoredResult) -> int:
@@ -229,6 +240,11 @@ def statement(result: StoredResult) -> str:
         f"over {_markers(result):,} markers, with the allele frequencies of its own "
         f"{result.shape[0]:,} samples"
     )
+    if method == "pc-relate":
+        count = cast(dict[str, int], result.provenance["plan"]["reducer"])["components"]
+        return (
+            f"This is twice the PC-Relate kinship over {_markers(result):,} markers, with {count} components."
+        )
     if method == "gcta":
         rest = f" Left out, since they do not have two alleles: {left_out:,} markers." if left_out else ""
         return f"This is the standardised matrix that GCTA gives by default, {over}.{rest}"
@@ -264,9 +280,13 @@ def check_prefix(paths: Sequence[Path], digest: str, method: str, ids: str) -> d
             return {
                 ending: told.get("other_formats", {}).get(ending, told["provenance"]) for ending in others
             }
-    raise Refused(
+    raise _another_matrix(notes.with_suffix(others[0]))
+
+
+def _another_matrix(path: Path) -> Refused:
+    return Refused(
         "bad-input",
-        f"{notes.with_suffix(others[0])} is another matrix, and would be left under this one's sample IDs "
+        f"{path} is another matrix, and would be left under this one's sample IDs "
         "and provenance; choose another prefix, or delete it",
     )
 
@@ -288,8 +308,15 @@ def _drafts(result: StoredResult, paths: Sequence[Path], cutoff: float | None) -
     def describe() -> None:
         others = check_prefix(paths, *matrix)  # again, since another command may have finished meanwhile
         told = {"matrix": statement(result), "method": method_of(result), "cutoff": cutoff}
-        if ".sp" in others:
-            told["cutoff"] = json.loads(paths[-1].read_text()).get("cutoff")
+        if sparse := sorted(others.keys() & {".sp", ".mtx"}):
+            earlier = json.loads(paths[-1].read_text())
+            told["cutoff"] = earlier.get("cutoff")
+            fitted = [
+                cast(Any, each).get("model", {}).get("digest")
+                for each in (earlier["provenance"], result.provenance)
+            ]
+            if cutoff not in (None, told["cutoff"]) or fitted[0] != fitted[1]:
+                raise _another_matrix(paths[-1].with_suffix(sparse[0]))
         more = {"other_formats": others} if others else {}
         notes.write_text(json.dumps({**told, "provenance": result.provenance, **more}, indent=1))
         ids.write_text(lines, encoding="utf-8")
@@ -340,8 +367,13 @@ class _Triangle:
             self._place = place + self._file.write(values[: row + 1 - left].data)
 
 
-def _write_sparse(path: Path, bands: Iterable[NDArray[np.void]]) -> None:
-    with path.open("wb") as file:
+def _write_sparse(
+    result: StoredResult, paths: Sequence[Path], format: Format, bands: Iterable[NDArray[np.void]]
+) -> None:
+    if format == "saige":
+        saige.write(paths, result.identities()[0]["IID1"], bands)
+        return
+    with paths[0].open("wb") as file:
         file.writelines(sparse_text(bands))
 
 

@@ -14,12 +14,16 @@ from numpy.typing import NDArray
 
 from kinmul.analyses import kinship, unrelated
 from kinmul.analyses.kinship import CALLS, THIRD_DEGREE, coefficients, degrees
+from kinmul.analyses.pc_relate import PAIRS_OF
 from kinmul.analyses.review import Review, Reviewer
 from kinmul.client import facts
 from kinmul.client.export import kin0
 from kinmul.client.tiles.manifests import stored_tiles
 from kinmul.client.tiles.stored import Described, StoredResult
 from kinmul.client.transport.transfer import Progress
+from kinmul.data.cohorts.name_lists import find_samples, listed_in
+from kinmul.data.cohorts.reading import NameList, Names
+from kinmul.data.id_blocks import prefetch
 from kinmul.data.labels import SourceLabels
 from kinmul.errors import Refused
 from kinmul.protocol.models import PoorlyCalled
@@ -52,7 +56,7 @@ class Pairs(StoredResult):
 
     def read(self) -> NDArray[np.void]:
         """Downloads all pairs, ordered by row and column."""
-        return kin0.in_order(self)
+        return kin0.in_order([np.empty(0, PAIRS_OF[self.outline.reducer]), *self])
 
     def to_pandas(self) -> "pandas.DataFrame":
         """The columns of a .kin0 file, with the kinship not rounded. It needs pandas."""
@@ -60,9 +64,14 @@ class Pairs(StoredResult):
 
         pairs = self.read()
         _warn(self.poorly_called())
+        named, places = zip(
+            *(np.unique(pairs[side], return_inverse=True) for side in ("row", "column")), strict=True
+        )
         who = {
-            heading: np.array(ids, object)[pairs[side]]
-            for side, columns in zip(("row", "column"), self.identities(), strict=True)
+            heading: np.array(ids, object)[place]
+            for place, columns in zip(
+                places, self.identities(*(rows.tolist() for rows in named)), strict=True
+            )
             for heading, ids in columns.items()
         }
         counts = {name.upper(): pairs[name] for name in ("nsnp", "hethet", "ibs0")}
@@ -95,7 +104,7 @@ class Pairs(StoredResult):
             reviewer.add(pairs)
         return reviewer.review(self.poorly_called())
 
-    def unrelated(self, threshold: float | None = None) -> list[int]:
+    def unrelated(self, threshold: float | None = None, prefer: Names | None = None) -> list[int]:
         """The row numbers of a large set of samples in which no pair's kinship is above the threshold.
 
         It has no sample that is `poorly_called`, and none that has a duplicate with more calls. Of the others
@@ -103,19 +112,25 @@ class Pairs(StoredResult):
 
         Args:
             threshold: By default the job's minimum, or 0.0442 if it had none.
+            prefer: Samples to keep if possible, such as an earlier release's set, as `keep` takes them. The
+                set may then be smaller.
         """
         threshold = self.cutoff(threshold)
         _warn(self.poorly_called(threshold))
-        return unrelated_rows(self, threshold)
+        return unrelated_rows(self, threshold, listed_in(prefer))
 
-    def save_unrelated(self, path: str | os.PathLike[str], threshold: float | None = None) -> int:
+    def save_unrelated(
+        self, path: str | os.PathLike[str], threshold: float | None = None, prefer: Names | None = None
+    ) -> int:
         """Writes the samples of `unrelated` as `plink2 --keep` takes them, and returns how many there are.
 
         Args:
             path: The file to write, with FID and IID on each line.
             threshold: By default the job's minimum, or 0.0442 if it had none.
+            prefer: Samples to keep if possible, such as an earlier release's set, as `keep` takes them. The
+                set may then be smaller.
         """
-        return kin0.save_samples(self, self.unrelated(threshold), Path(path))
+        return kin0.save_samples(self, self.unrelated(threshold, prefer), Path(path))
 
     def cutoff(self, threshold: float | None = None) -> float:
         """The threshold that `unrelated` uses.
@@ -131,6 +146,8 @@ class Pairs(StoredResult):
                 "bad-input",
                 f"job {job} has the pairs between two cohorts, and an unrelated set needs those within one",
             )
+        if any(_new_from(self)):
+            raise Refused("bad-input", f"job {job} has only the new pairs, and an unrelated set needs all")
         if threshold is None:
             return THIRD_DEGREE if minimum is None else minimum
         if not threshold >= (-math.inf if minimum is None else minimum):
@@ -143,7 +160,7 @@ class Pairs(StoredResult):
     def _parts(self, progress: Progress | None = None) -> Iterator[tuple[NDArray[np.void], NDArray[np.void]]]:
         """Some PAIR and CALLS records at a time."""
         how = {"within": self.outline.within, "turned": self.outline.transposed}
-        parts = self._each_part(kinship.PAIR, CALLS, progress=progress)
+        parts = self._each_part(PAIRS_OF[self.outline.reducer], CALLS, progress=progress)
         return (kinship.as_asked(pairs, calls, **how) for pairs, calls in parts)
 
     @cached_property
@@ -155,7 +172,12 @@ class Pairs(StoredResult):
             return [calls for _, calls in self._parts()]
         tiles, across = stored_tiles(self.outline), self.outline.grid[1]
         edges = tiles[(tiles < across) | (tiles % across == 0)].tolist()
-        expand = partial(kinship.expand, within=self.outline.within, turned=self.outline.transposed)
+        expand = partial(
+            kinship.expand,
+            record=PAIRS_OF[self.outline.reducer],
+            within=self.outline.within,
+            turned=self.outline.transposed,
+        )
         return list(self.each_tile(edges, lambda _, data: expand(data)[1]))
 
 
@@ -163,27 +185,27 @@ def poorly_called(
     pairs: Described, calls: Iterable[NDArray[np.void]], threshold: float | None
 ) -> list[PoorlyCalled]:
     """Names the poorly called samples among the tiles' CALLS records."""
-    manifest = pairs.labelled
-    ids = (manifest.row_families, manifest.row_samples), (manifest.column_families, manifest.column_samples)
-    found = kinship.poorly_called(np.concatenate([np.empty(0, CALLS), *calls]), manifest.markers, threshold)
+    markers = pairs.provenance.get("markers_compared", pairs.outline.markers)
+    found = kinship.poorly_called(np.concatenate([np.empty(0, CALLS), *calls]), markers, threshold)
     named = []
-    for side, row, called, _ in found.tolist():
-        families, samples = ids[side]
-        fid, iid = families[row] if families else None, samples[row] if samples else str(row)
-        named.append(PoorlyCalled(cohort=side + 1, row=row, fid=fid, iid=iid, calls=called))
+    for side, ids in enumerate(pairs.ids if len(found) else ()):
+        prefetch(ids.samples, (own := found[found["side"] == side])["sample"])
+        for _, row, called, _ in own.tolist():
+            fid = ids.families[row] if ids.families else None
+            named.append(PoorlyCalled(cohort=side + 1, row=row, fid=fid, iid=ids.iid(row), calls=called))
     return named
 
 
 def reviewer_of(pairs: Described) -> Reviewer:
-    ids = pairs.labelled
-    sides = (
-        SourceLabels(ids.row_samples, ids.row_families),
-        SourceLabels(ids.column_samples, ids.column_families),
-    )
-    return Reviewer(sides[: 1 if ids.within else 2], pairs.shape, ids.minimum)
+    sides = pairs.ids[: 1 if pairs.outline.within else 2]
+    return Reviewer(sides, pairs.shape, pairs.outline.minimum, _new_from(pairs))
 
 
-def unrelated_rows(pairs: Pairs, threshold: float) -> list[int]:
+def _new_from(pairs: Described) -> Sequence[int]:
+    return cast(dict[str, Sequence[int]], pairs.provenance["plan"]["reducer"]).get("new_from", (0, 0))
+
+
+def unrelated_rows(pairs: Pairs, threshold: float, prefer: NameList | None = None) -> list[int]:
     """As `Pairs.unrelated`, without its warning."""
     related, duplicates, called = [], [], dict[int, int]()
     for tile, calls in pairs._parts():
@@ -193,9 +215,35 @@ def unrelated_rows(pairs: Pairs, threshold: float) -> list[int]:
         duplicates += related[-1][np.array(degrees(above), object) == "duplicate"].tolist()
         called.update(calls[["sample", "called"]].tolist())
     poor = {each.row for each in pairs.poorly_called(threshold)}
+    preferred = _rows_of(pairs, prefer) if prefer else set()
+    duplicates = [pair for pair in duplicates if len(preferred.intersection(pair)) != 1]
     worse = unrelated.worse_duplicates(duplicates, {row: called[row] for row in called.keys() - poor})
     edges = chain.from_iterable(some.tolist() for some in related)
-    return unrelated.choose(pairs.shape[0], edges, poor | worse)
+    return unrelated.choose(pairs.shape[0], edges, poor | worse, preferred)
+
+
+def read_preferred(prefer: Names | None, *, unrelated: bool, new: bool = False) -> NameList | None:
+    """Reads the list of --prefer before the job starts, and refuses options that do not go together."""
+    if prefer is not None and not unrelated:
+        raise Refused("bad-input", "--prefer chooses among the samples of --unrelated, so give that too")
+    if unrelated and new:
+        raise Refused(
+            "bad-input", "an unrelated set needs all pairs; leave out --new, and the old pairs are reused"
+        )
+    return listed_in(prefer)
+
+
+def _rows_of(pairs: Pairs, prefer: NameList) -> set[int]:
+    """Samples without IDs go by their row numbers, as in the file of an unrelated set."""
+    ids = pairs.ids[0] if pairs.ids[0].samples else SourceLabels(list(map(str, range(pairs.shape[0]))))
+    rows, _ = find_samples(prefer, ids, "prefer", prefer.file or "the list")
+    if prefer.lines and not rows:
+        raise Refused(
+            "bad-input",
+            f"none of the {len(prefer.lines):,} samples of --prefer is in job {pairs.outline.job}; check its "
+            "FIDs and IIDs",
+        )
+    return set(rows)
 
 
 def describe_poorly_called(samples: Sequence[PoorlyCalled]) -> str:

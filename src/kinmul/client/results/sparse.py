@@ -62,14 +62,10 @@ class SparseTable(StoredResult):
             progress: Is called with the number of tiles read, and their total.
         """
         check_text(path := Path(path))
-        entries, (headings, rows, columns) = self.read(progress), self.id_columns()
-        first, second = lines.names_of(rows, columns)
-
-        def fields(some: NDArray[np.void]) -> list[Column]:
-            return [Column(some["row"], first), Column(some["column"], second), Column(some["value"])]
-
+        entries = self.read(progress)
+        parts = lines.of_pairs(self, [entries], lambda some: [Column(some["value"])])
         with together(path, sidecar(path)) as (draft, notes), open_text(draft) as file:
-            file.buffer.write(f"#{headings}\tVALUE\n".encode())
-            file.buffer.writelines(part for _, part in lines.of_records([entries], fields))
+            file.buffer.write(f"#{self.id_columns([], [])[0]}\tVALUE\n".encode())
+            file.buffer.writelines(part for _, part in parts)
             notes.write_text(json.dumps({"entries": len(entries), "provenance": self.provenance}, indent=1))
         return len(entries)

@@ -44,7 +44,7 @@ class Table(TiledMatrix[np.int32]):
     def _repr_html_(self) -> str:
         corner = self[:CORNER, :CORNER]
         return facts.html(facts.of_result(self.outline, self.shape)) + facts.corner_html(
-            corner, self.row_samples, self.column_samples
+            corner, *(ids.samples for ids in self.ids)
         )
 
     def above(self, threshold: float, progress: Progress | None = None) -> NDArray[np.void]:

@@ -147,22 +147,24 @@ class Download:
         raise Corrupt(f"{trouble}, though the service reads it intact; a proxy or link may damage it")
 
     def _wait_for(self, number: int, digest: str) -> bytes:
-        """Goes on past the timeout only while the service says that it is computing lost tiles again."""
-        was_repairing = False
+        """Goes on past the timeout while lost tiles are being computed again, and once more after that."""
+        was_repairing: bool | None = None  # unknown during the first try
         while True:
             try:
                 return self._transfer.get(number, digest)
             except Unavailable:
-                is_repairing = self._is_being_repaired()
+                job = self._report()
+                is_repairing = bool(job and job.repairing and not job.waiting_for)
+                if was_repairing is None:  # a repair that has just ended has raised the epoch
+                    was_repairing = bool(job and not job.repairing and job.epoch > 1)
                 if not (is_repairing or was_repairing):
                     raise
                 was_repairing = is_repairing
 
-    def _is_being_repaired(self) -> bool:
+    def _report(self) -> models.JobInfo | None:
         with contextlib.suppress(Unavailable):
-            job = self._service.call(models.JobInfo, "GET", f"/jobs/{self._job}", timeout_s=LOOK_S)
-            return job.repairing and not job.waiting_for
-        return False
+            return self._service.call(models.JobInfo, "GET", f"/jobs/{self._job}", timeout_s=LOOK_S)
+        return None
 
 
 def _parts(bundle: bundles.Signed) -> Iterator[tuple[int, str]]:

@@ -6,6 +6,7 @@ from typing import cast
 import numpy as np
 from numpy.typing import NDArray
 
+from kinmul.analyses.pc_relate import PAIRS_OF
 from kinmul.client.records import Provenance
 from kinmul.client.transport.service import FAULTY_COORDINATOR, ServiceConnection
 from kinmul.errors import Corrupt
@@ -51,13 +52,13 @@ def stored_tiles(outline: models.Outline) -> NDArray[np.intp]:
 
 
 def may_have_empty_tiles(outline: models.Outline) -> bool:
-    return outline.minimum is not None or outline.reducer == "kinship"
+    return outline.minimum is not None or outline.reducer in PAIRS_OF
 
 
 def _fetch(
     service: ServiceConnection, job_id: str, timeout_s: float = math.inf, **omitted: bool
 ) -> models.Manifest:
-    path, query = f"/jobs/{job_id}/manifest", {"compact": True, **omitted}
+    path, query = f"/jobs/{job_id}/manifest", {"compact": True, "omit_id_blocks": True, **omitted}
     for _ in range(READS):
         manifest = service.call(
             models.Manifest, "GET", path, query=query, work_s=1, timeout_s=timeout_s
@@ -88,11 +89,12 @@ def _fault_of_outline(manifest: models.Manifest) -> str | None:
 
 
 def _fault_of_ids(manifest: models.Manifest) -> str | None:
-    for samples, families, digest in (
-        (manifest.row_samples, manifest.row_families, manifest.row_digest),
-        (manifest.column_samples, manifest.column_families, manifest.column_digest),
+    for field, samples, families, digest in (
+        ("row_samples", manifest.row_samples, manifest.row_families, manifest.row_digest),
+        ("column_samples", manifest.column_samples, manifest.column_families, manifest.column_digest),
     ):
-        if digest and label_digests.of_ids(samples, families) != digest:
+        # Each block is checked when it comes.
+        if digest and field not in manifest.in_blocks and label_digests.of_ids(samples, families) != digest:
             return "has other sample IDs than were uploaded"
     return None
 

@@ -1,5 +1,6 @@
 """Expands many tiles of records at once. A sparse answer can have 100,000 tiles of one record each."""
 
+import struct
 from collections.abc import Iterable, Iterator, Sequence
 
 import numpy as np
@@ -9,7 +10,8 @@ from kinmul.analyses import storage
 
 PART_BYTES = 2 << 20  # expanded. Tiles of equal samples expand 200-fold
 _HEADER = 16  # Blosc's
-_IS_COPIED = 2  # among the flags in its third byte: the tile was too short to compress
+_read_header = struct.Struct("<2xB9xI").unpack_from  # its flags, and the stored size
+_IS_COPIED = 2  # among the flags: the tile was too short to compress
 _FEW_RECORDS_BYTES = 4096  # a longer tile is quicker to expand by itself
 
 
@@ -19,10 +21,13 @@ def parts(segments: Iterable[bytes]) -> Iterator[list[bytes]]:
     for segment in segments:
         end = 0
         while (start := end) < len(segment):
-            end += int.from_bytes(segment[start + 12 : start + _HEADER], "little")
-            is_copied = segment[start + 2] & _IS_COPIED
-            part.append(segment[start + _HEADER : end] if is_copied else storage.expand(segment[start:end]))
-            if (size := size + len(part[-1])) > PART_BYTES:
+            flags, stored = _read_header(segment, start)
+            end += stored
+            tile = (
+                segment[start + _HEADER : end] if flags & _IS_COPIED else storage.expand(segment[start:end])
+            )
+            part.append(tile)
+            if (size := size + len(tile)) > PART_BYTES:
                 yield part
                 part, size = [], 0
     if part:

@@ -5,7 +5,7 @@ import contextlib
 import math
 import time
 import weakref
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import cached_property
 from itertools import chain
 from typing import TypeVar, cast
@@ -16,12 +16,15 @@ from numpy.typing import NDArray
 from kinmul.client.records import Provenance
 from kinmul.client.tiles import manifests, records
 from kinmul.client.tiles.download import Download
+from kinmul.client.transport.ids import open_blocks
 from kinmul.client.transport.service import ServiceConnection
 from kinmul.client.transport.transfer import Progress
-from kinmul.data.labels import refuse_control_characters
+from kinmul.data.id_blocks import BlockedIds, IdList, take
+from kinmul.data.labels import SourceLabels, refuse_control_characters
 from kinmul.data.threads import in_order, threads_for
 from kinmul.errors import KinmulError
 from kinmul.protocol import bundles, models
+from kinmul.protocol.ids import Side
 from kinmul.protocol.segments import EMPTY_TILE
 
 R = TypeVar("R")
@@ -30,20 +33,56 @@ AT_ONCE_S = 0.1  # any later read asks a coordinator again whether the user may 
 BUNDLE_S = 4  # that a healthy service may take over a bundle of tiles
 MOST_THREADS = 16
 THREADED_TILE_BYTES = 256 << 10  # a smaller tile is used in less time than it takes to wake a thread
+MOST_KEPT_IDS = 5_000_000  # of one cohort, that are fetched for an open result before its job is deleted
 SMALL_BYTES = 16 << 20  # a sparse answer of up to so many stored bytes is fetched only once
 
 
 class Described:
     """What a result's manifest says of it."""
 
-    def __init__(self, manifest: models.Manifest) -> None:
-        self._manifest = manifest
+    def __init__(self, manifest: models.Manifest, blocks: Mapping[str, BlockedIds] = {}) -> None:
+        """`blocks` has, by their digest, the sample IDs that the manifest says are in blocks."""
+        self._manifest, self._blocks = manifest, dict(blocks)
         self.outline: models.Outline = manifest
 
     @cached_property
     def labelled(self) -> models.Manifest:
-        """The manifest with its sample IDs and provenance, but perhaps without its tiles."""
+        """The manifest with all its sample IDs and its provenance, but perhaps without its tiles."""
+        manifest, (rows, columns) = self._noted, self.ids
+        ids = {
+            "row_samples": rows.samples,
+            "row_families": rows.families,
+            "column_samples": columns.samples,
+            "column_families": columns.families,
+        }
+        lists = {field: list(ids[field] or ()) for field in manifest.in_blocks}
+        return manifest.model_copy(update={**lists, "in_blocks": []}) if lists else manifest
+
+    @cached_property
+    def ids(self) -> tuple[SourceLabels, SourceLabels]:
+        """The `.samples` and `.families` of rows and of columns. A large cohort's are fetched as needed."""
+        manifest = self._noted
+        return (
+            self._in_blocks("row", manifest.row_digest)
+            or SourceLabels(manifest.row_samples, manifest.row_families),
+            self._in_blocks("column", manifest.column_digest)
+            or SourceLabels(manifest.column_samples, manifest.column_families),
+        )
+
+    @cached_property
+    def _noted(self) -> models.Manifest:
+        """The manifest with its provenance, and with the sample IDs that are not in blocks."""
         return self._manifest
+
+    def _in_blocks(self, side: Side, digest: str | None) -> SourceLabels | None:
+        if not (digest and f"{side}_samples" in self._noted.in_blocks):
+            return None
+        blocks = self._open_blocks(side, digest)
+        families = IdList(blocks, families=True) if f"{side}_families" in self._noted.in_blocks else None
+        return SourceLabels(IdList(blocks), families)
+
+    def _open_blocks(self, side: Side, digest: str) -> BlockedIds:
+        return self._blocks[digest]
 
     @property
     def shape(self) -> tuple[int, int]:
@@ -64,35 +103,45 @@ class Described:
     @property
     def provenance(self) -> Provenance:
         """A dict of how the result was made. Its `methods` is a paragraph for a paper."""
-        return cast(Provenance, self.labelled.provenance)
+        return cast(Provenance, self._noted.provenance)
 
-    def identities(self) -> tuple[dict[str, list[str]], dict[str, list[str]]]:
+    def identities(
+        self, rows: Sequence[int] | None = None, columns: Sequence[int] | None = None
+    ) -> tuple[dict[str, list[str]], dict[str, list[str]]]:
         """FID1 and IID1 of each row, and FID2 and IID2 of each column, without FIDs if neither side has any.
 
         Samples without IDs go by their row numbers, from 0. PLINK writes 0 for no family.
+
+        Args:
+            rows: The numbers of the rows to name. By default all.
+            columns: Those of the columns.
         """
-        manifest = self.labelled
 
-        def side(number: int, samples: list[str] | None, families: list[str] | None) -> dict[str, list[str]]:
-            refuse_control_characters(samples, families)  # which earlier versions stored
-            count = self.shape[number - 1]
-            ids = {f"IID{number}": samples or [str(row) for row in range(count)]}
-            if manifest.row_families or manifest.column_families:
-                return {f"FID{number}": families or ["0"] * count, **ids}
-            return ids
+        def side(number: int, wanted: Sequence[int] | None) -> dict[str, list[str]]:
+            own, wanted = self.ids[number - 1], range(self.shape[number - 1]) if wanted is None else wanted
+            found = {f"IID{number}": take(own.samples, wanted) if own.samples else list(map(str, wanted))}
+            if any(each.families for each in self.ids):
+                found = {
+                    f"FID{number}": take(own.families, wanted) if own.families else ["0"] * len(wanted),
+                    **found,
+                }
+            refuse_control_characters(*found.values())  # which earlier versions stored
+            return found
 
-        return (
-            side(1, manifest.row_samples, manifest.row_families),
-            side(2, manifest.column_samples, manifest.column_families),
-        )
+        return side(1, rows), side(2, columns)
 
-    def id_columns(self) -> tuple[str, list[str], list[str]]:
-        """The same as tab-separated text: the headings, and the fields of each row and of each column."""
-        first, second = self.identities()
-        rows = columns = list(map("\t".join, zip(*first.values(), strict=True)))
-        if list(first.values()) != list(second.values()):
-            columns = list(map("\t".join, zip(*second.values(), strict=True)))
-        return "\t".join([*first, *second]), rows, columns
+    def id_columns(
+        self, rows: Sequence[int] | None = None, columns: Sequence[int] | None = None
+    ) -> tuple[str, list[str], list[str]]:
+        """The same as tab-separated text: the headings, and the fields of each row and of each column.
+
+        Args:
+            rows: The numbers of the rows to name. By default all.
+            columns: Those of the columns.
+        """
+        sides = self.identities(rows, columns)
+        first, second = (list(map("\t".join, zip(*side.values(), strict=True))) for side in sides)
+        return "\t".join(chain(*sides)), first, second
 
 
 class StoredResult(Described):
@@ -104,14 +153,23 @@ class StoredResult(Described):
         self._service, self._small_answer = service, list[bytes]()
         self._listing: bundles.Listing | None = None  # of its only tile, if it came with the job's report
         self._listed_at = 0.0
-        if manifest.ids_omitted:
+        if manifest.ids_omitted or manifest.in_blocks:
             _LACKING_IDS.add(self)
 
     @cached_property
-    def labelled(self) -> models.Manifest:
-        """The manifest without its tiles. Many sample IDs are fetched only when they are first needed."""
+    def _noted(self) -> models.Manifest:
         lacks_ids = self._manifest.ids_omitted
         return manifests.fetch_labelled(self._service, self.outline.job) if lacks_ids else self._manifest
+
+    def _open_blocks(self, side: Side, digest: str) -> BlockedIds:
+        """The first block shows whether the manifest is right that there are families, or none."""
+        job, samples = self.outline.job, self.shape[side == "column"]
+        blocks = self._blocks.setdefault(
+            digest, open_blocks(self._service, f"/jobs/{job}", samples, digest, side)
+        )
+        if blocks.have_families() != (f"{side}_families" in self._noted.in_blocks):
+            raise manifests.faulty(job, "has other sample IDs than were uploaded")
+        return blocks
 
     @cached_property
     def manifest(self) -> models.Manifest:
@@ -204,4 +262,6 @@ def keep_ids(job_id: str) -> None:
     """Fetches the sample IDs of this job's open results, which outlast its deletion."""
     for result in [each for each in list(_LACKING_IDS) if each.outline.job == job_id]:
         with contextlib.suppress(KinmulError):
-            result.labelled  # noqa: B018
+            for ids in result.ids:
+                if isinstance(ids.samples, IdList) and len(ids.samples) <= MOST_KEPT_IDS:
+                    ids.samples.blocks.need(ids.samples.blocks.numbers)

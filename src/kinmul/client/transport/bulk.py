@@ -1,4 +1,4 @@
-"""A transport for httpx that downloads through the standard library, which is over twice as fast.
+"""A transport for httpx that moves large bodies through the standard library, which is over twice as fast.
 
 httpx's own copies each byte five times while no other thread can run. journal/reading-by-bundles.md has both.
 """
@@ -6,11 +6,14 @@ httpx's own copies each byte five times while no other thread can run. journal/r
 import time
 from collections import defaultdict
 from collections.abc import Iterator
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
 from ssl import SSLContext
+from typing import cast
 
 import httpx
+
+from kinmul.net.proof import GatewayGuard
 
 READ_BYTES = 1 << 20
 IDLE_S = 4  # after which a connection is not used again, since something on the way may have dropped it
@@ -19,7 +22,7 @@ Idle = list[tuple[HTTPConnection, float]]  # each with the time of its last use
 
 
 class BulkTransport(httpx.BaseTransport):
-    """For GET alone, and without a proxy. Any number of threads may use it."""
+    """For requests that can be repeated, and without a proxy. Any number of threads may use it."""
 
     def __init__(self, trust: SSLContext) -> None:
         self._trust = trust
@@ -30,7 +33,11 @@ class BulkTransport(httpx.BaseTransport):
         if connection := _take(idle):
             with suppress(httpx.ReadError):  # its server may have closed it meanwhile
                 return _ask(connection, request, idle)
-        return _ask(self._connect(request.url, request.extensions["timeout"]["connect"]), request, idle)
+        connection = self._connect(request.url, request.extensions["timeout"]["connect"])
+        if isinstance(guard := request.extensions.get("trace"), GatewayGuard):
+            with _closed_on_error(connection):
+                guard.admit(connection.sock, request)
+        return _ask(connection, request, idle)
 
     def close(self) -> None:
         for idle in list(self._idle.values()):
@@ -63,13 +70,28 @@ def _take(idle: Idle) -> HTTPConnection | None:
     return None
 
 
-def _ask(connection: HTTPConnection, request: httpx.Request, idle: Idle) -> httpx.Response:
+@contextmanager
+def _closed_on_error(connection: HTTPConnection) -> Iterator[None]:
     try:
-        connection.sock.settimeout(request.extensions["timeout"]["read"])
-        connection.request("GET", request.url.raw_path.decode())
-        answer = connection.getresponse()
-    except (OSError, HTTPException) as error:
+        yield
+    except BaseException:
         connection.close()
+        raise
+
+
+def _ask(connection: HTTPConnection, request: httpx.Request, idle: Idle) -> httpx.Response:
+    target = request.url.raw_path.decode()
+    try:
+        with _closed_on_error(connection):
+            connection.sock.settimeout(request.extensions["timeout"]["read"])
+            if request.method == "GET":
+                connection.request("GET", target)
+            else:
+                body = cast(httpx.SyncByteStream, request.stream)
+                with suppress(ConnectionError):  # a server may refuse it, and close, before it has read all
+                    connection.request(request.method, target, body, dict(request.headers.items()))
+            answer = connection.getresponse()
+    except (OSError, HTTPException) as error:
         kind = httpx.ReadTimeout if isinstance(error, TimeoutError) else httpx.ReadError
         raise kind(str(error)) from error
     return httpx.Response(answer.status, stream=_Body(connection, answer, idle))

@@ -6,10 +6,9 @@ import random
 import ssl
 import threading
 import time
-from collections import deque
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
-from functools import cache
+from functools import cache, partial
 from typing import Any, TypeVar, cast
 from urllib.parse import quote, urlsplit
 from urllib.request import getproxies
@@ -18,6 +17,7 @@ import httpx
 from pydantic import BaseModel, TypeAdapter, ValidationError
 
 from kinmul.client.transport.bulk import BulkTransport
+from kinmul.client.transport.lookout import Lookout
 from kinmul.errors import Refused
 from kinmul.net.policy import Attempt, Busy, Policy, TryAgain, Unreachable
 from kinmul.net.proof import ROOT, ChallengingClient, NotACoordinator
@@ -89,39 +89,35 @@ class Connections:
             "coordinator", min_delay_s=MIN_HEDGE_DELAY_S, burst=10, cool_down_s=math.inf, in_flight=1024
         )
         self.chunks = Policy(
-            "gateway or endpoint of the store", min_delay_s=MIN_HEDGE_DELAY_S, cool_down_s=30
+            "gateway or endpoint of the store",
+            min_delay_s=MIN_HEDGE_DELAY_S,
+            cool_down_s=30,
+            ask_all_first=True,
         )
-        self._trust, self._senders = trust, deque[httpx.Client]()
-        self.uploads = Policy("gateway", min_delay_s=MIN_HEDGE_DELAY_S, cool_down_s=30, in_flight=64)
+        self.sending = _bulk(trust)  # apart from downloads, since each connection is challenged first
+        self.uploads = Policy(
+            "gateway", min_delay_s=MIN_HEDGE_DELAY_S, cool_down_s=30, ask_all_first=True, in_flight=128
+        )
         self.uploaded_bytes = 0  # which shows the rate; an update that a thread loses does no harm
-        self._by_authority = {"": _downloading(trust)}
+        self._by_authority = {"": _bulk(trust)}
+        self.lookout = Lookout(self._by_authority[""])
 
-    @contextmanager
-    def sending(self) -> Iterator[httpx.Client]:
-        """Connections for one chunk of an upload. They are apart, since each is challenged before its use.
-
-        A pool that all streams shared would poll each of its idle connections for every request.
-        """
-        try:
-            http = self._senders.pop()
-        except IndexError:
-            http = _http(self._trust)
-        try:
-            yield http
-        finally:
-            self._senders.append(http)
+    def watching_gateways(self, urls: list[str]) -> Callable[[Attempt], float]:
+        """The `frozen_at` of a request that has these signed URLs. A gateway refuses its probe at once."""
+        probes = {each.netloc: f"{each.scheme}://{each.netloc}/healthz" for each in map(urlsplit, urls)}
+        return partial(self.lookout.frozen_at, probes)
 
     def trusting(self, authority: str) -> httpx.Client:
         """For signed URLs. A CA that the service names is trusted for these alone, never with the token."""
         if authority not in self._by_authority:
             trust = ssl.create_default_context()
             trust.load_verify_locations(cadata=authority)
-            self._by_authority[authority] = _downloading(trust)
+            self._by_authority[authority] = _bulk(trust)
         return self._by_authority[authority]
 
     def close(self) -> None:
         self.pid = None  # a table that outlives its client makes new ones
-        for http in self.http, *self._senders, *self._by_authority.values():
+        for http in self.http, self.sending, *self._by_authority.values():
             http.close()
 
 
@@ -134,6 +130,7 @@ class ServiceConnection:
         self._trust = _trust(ca)
         self._connections = Connections(self._trust)
         self._urls = _coordinators(url)
+        self._probes = {each: f"{each}/healthz" for each in self._urls}
         self._token, self._ca = token, ca
         self._was_reached = False
         if not (token and token.isascii() and token.isprintable() and " " not in token):
@@ -191,7 +188,11 @@ class ServiceConnection:
             return found
 
         timeout_s = min(timeout_s, self.timeout_s + 4 * work_s)
-        return self.connections.calls.call_blocking(self._urls, send, timeout_s=timeout_s, work_s=work_s)
+        calls, lookout = self.connections.calls, self.connections.lookout
+        if "wait" not in options["params"]:
+            lookout.note_activity()
+        frozen_at = partial(lookout.frozen_at, self._probes)
+        return calls.call_blocking(self._urls, send, timeout_s=timeout_s, work_s=work_s, frozen_at=frozen_at)
 
     def _request(
         self, method: str, url: str, path: str, options: dict[str, Any], possible: set[str]
@@ -208,23 +209,25 @@ class ServiceConnection:
         possible.add(url)
         return response
 
-    def delete(self, path: str) -> None:
+    def delete(self, path: str, **query: object) -> None:
         try:
-            self.call(type(None), "DELETE", path)
+            self.call(type(None), "DELETE", path, query=query)
         except RefusedOnRepeat as refusal:
             if refusal.reason != "not-found" or self._exists(path):
                 raise
 
-    def change(self, method: str, path: str) -> None:
-        self.call_in_turn(type(None), method, path)
+    def change(self, method: str, path: str, work_s: float = 0) -> None:
+        self.call_in_turn(type(None), method, path, work_s=work_s)
 
-    def call_in_turn(self, answer: type[T], method: str, path: str, body: BaseModel | None = None) -> T:
+    def call_in_turn(
+        self, answer: type[T], method: str, path: str, body: BaseModel | None = None, work_s: float = 0
+    ) -> T:
         """Sends a change with a key of its own, so that a try which arrives late undoes no later change."""
         deadline = time.monotonic() + self.timeout_s
         while True:
             key = self.call(models.IssuedKey, "POST", "/keys").key
             try:
-                return self.call(answer, method, path, body, query={"key": key})
+                return self.call(answer, method, path, body, query={"key": key}, work_s=work_s)
             except Refused as refusal:
                 if models.OVERTAKEN not in str(refusal) or time.monotonic() > deadline:
                     raise
@@ -276,10 +279,10 @@ def _http(trust: ssl.SSLContext) -> httpx.Client:
     return ChallengingClient(allow_proxy=True, verify=trust, timeout=SILENCE_S, limits=limits)
 
 
-def _downloading(trust: ssl.SSLContext) -> httpx.Client:
+def _bulk(trust: ssl.SSLContext) -> httpx.Client:
     if getproxies().keys() & {"http", "https", "all"}:
         return _http(trust)
-    return httpx.Client(transport=BulkTransport(trust), timeout=SILENCE_S)
+    return ChallengingClient(allow_proxy=False, transport=BulkTransport(trust), timeout=SILENCE_S)
 
 
 class _Trust(ssl.SSLContext):

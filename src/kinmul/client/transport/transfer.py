@@ -154,7 +154,12 @@ class Transfer:
 
         # Each is listed twice, since a second attempt may reach another server behind the endpoint.
         with self.streams.one():
-            return connections.chunks.call_blocking(2 * [*map(address, urls)], send, timeout_s=timeout_s)
+            return connections.chunks.call_blocking(
+                2 * [*map(address, urls)],
+                send,
+                timeout_s=timeout_s,
+                frozen_at=connections.watching_gateways(urls),
+            )
 
 
 def _exchange(http: httpx.Client, url: str, attempt: Attempt, timeout_s: float) -> tuple[int, bytes]:

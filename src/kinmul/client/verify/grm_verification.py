@@ -13,14 +13,16 @@ from numpy.typing import NDArray
 
 from kinmul.client.export.grm_notes import method_in
 from kinmul.client.transport.transfer import Progress, in_parallel
-from kinmul.client.verify import recheck_grm
+from kinmul.client.verify import ancestry, recheck_grm
+from kinmul.client.verify.sampling import Numbers, Sample, only
 from kinmul.data.cohorts.source import Source
 from kinmul.errors import Corrupt, Refused
 
-ENDINGS = ".grm.bin", ".grm.sp", ".grm.txt", ".grm.txt.gz"
+ENDINGS = ".grm.bin", ".grm.sp", ".grm.mtx", ".grm.txt", ".grm.txt.gz"
 TOLERANCE = 1e-7  # the most that kinmul declares
 FILE_ROUNDING = 2.0**-24  # relative: that of float32, which is coarser than the text formats'
 SIDE = 1024  # samples in a block
+_MATRIX_MARKET = "matrix", "coordinate", "real", "symmetric"
 
 Floats = NDArray[np.float64]
 
@@ -60,43 +62,64 @@ def ids_of(path: Path, samples: int) -> tuple[list[str], list[str]] | None:
 
 
 def compare(
-    path: Path, notes: dict[str, Any], source: Source, asked: float | None, progress: Progress | None
-) -> None:
-    """Raises `Corrupt` at the first wrong entry. A matrix without notes may be GCTA's or plink2's."""
+    path: Path,
+    notes: dict[str, Any],
+    source: Source,
+    asked: float | None,
+    sample: Sample,
+    progress: Progress | None,
+) -> float:
+    """Raises `Corrupt` at the first wrong entry, and otherwise returns the tolerance.
+
+    A matrix without notes may be GCTA's or plink2's.
+    """
     if not path.is_file():
         raise Refused("bad-input", f"there is no file {path}")
     if notes and path.suffix == ".bin" and not (counts := path.with_suffix(".N.bin")).exists():
         raise Refused("bad-input", f"{path} has lost its {counts.name}; fetch it again")
     asked = notes.get("cutoff") if asked is None else asked
-    if path.suffix == ".sp" and asked is None:
+    if path.suffix in (".sp", ".mtx") and asked is None:
         raise Refused("bad-input", f"nothing says which entries belong in {path}; give its cutoff as --min")
     try:
-        read, cutoff = _open(path, source.samples), -np.inf if asked is None else asked
+        (read, chosen), cutoff = _open(path, source.samples, sample), -np.inf if asked is None else asked
     except (OSError, EOFError, ValueError, zlib.error) as error:
         raise Corrupt(f"{path} is not a relationship matrix of {source.samples:,} samples: {error}") from None
-    parts = in_parallel(
-        lambda span: recheck_grm.totals(source.packed(*span), source.markers), list(source.spans())
-    )
-    totals = sum(parts, start=np.zeros((2, source.markers), np.int64))
+    bands = [range(top, min(top + SIDE, len(chosen))) for top in range(0, len(chosen), SIDE)]
+    blocks, failures = [(rows, each) for at, rows in enumerate(bands) for each in bands[: at + 1]], []
 
-    def check(scaling: Floats, block: tuple[range, range]) -> None:
-        rows, columns = (source.packed(span.start, span.stop) for span in block)
-        if problem := _problem(
-            read(*block), *recheck_grm.relationships(rows, columns, scaling), block, cutoff
-        ):
+    def require(problem: str) -> None:
+        if problem:
             raise Corrupt(
                 f"{path} is not the relationship matrix of {source.name}: {problem}; fetch it again"
             )
 
-    bands = [range(top, min(top + SIDE, source.samples)) for top in range(0, source.samples, SIDE)]
-    blocks, failures = [(rows, each) for at, rows in enumerate(bands) for each in bands[: at + 1]], []
+    def check_adjusted(model: ancestry.Model, block: tuple[range, range]) -> float:
+        (kinships, bounds), saved = model.kinships(*block), read(*block)
+        require(_problem(saved, 2 * kinships, kinships, [chosen[span] for span in block], cutoff, 2 * bounds))
+        return float(np.nan_to_num(np.abs(saved.entries - 2 * kinships))[saved.listed].max(initial=0))
+
+    if notes and method_in(notes) == "pc-relate":
+        model = ancestry.Model(source, _beside(path, ".pcs"))
+        model.restrict(chosen)
+        return ancestry.rounded_up(max(in_parallel(partial(check_adjusted, model), blocks, progress)))
+    parts = in_parallel(
+        lambda span: recheck_grm.totals(source.packed(*span), source.markers), list(source.spans())
+    )
+    totals = sum(parts, start=np.zeros((2, source.markers), np.int64))
+    genotypes = only(source, chosen)
+
+    def check(scaling: Floats, block: tuple[range, range]) -> None:
+        rows, columns = (genotypes.packed(span.start, span.stop) for span in block)
+        numbers = [chosen[span] for span in block]
+        require(_problem(read(*block), *recheck_grm.relationships(rows, columns, scaling), numbers, cutoff))
+
     for method in [method_in(notes)] if notes else ["gcta", "plink2"]:
         try:
             list(in_parallel(partial(check, recheck_grm.standardisation(totals, method)), blocks, progress))
         except Corrupt as failure:
             failures.append(failure)
         else:
-            return
+            return TOLERANCE
     raise failures[0]
 
 
@@ -105,10 +128,15 @@ def _beside(path: Path, suffix: str) -> Path:
 
 
 def _problem(
-    saved: _Block, entries: Floats, markers: Floats, block: tuple[range, range], cutoff: float
+    saved: _Block,
+    entries: Floats,
+    markers: Floats,
+    block: list[Numbers],
+    cutoff: float,
+    tolerance: float | Floats = TOLERANCE,
 ) -> str:
     rows, columns = np.array(block[0])[:, None], np.array(block[1])
-    allowed = TOLERANCE + FILE_ROUNDING * np.abs(entries)
+    allowed = tolerance + FILE_ROUNDING * np.abs(entries)
     close = (np.abs(saved.entries - entries) <= allowed) | (np.isnan(saved.entries) & np.isnan(entries))
     problems = {"is {saved:.9g}, and should be {right:.9g}": ~close}
     if saved.listed is not None:  # an entry within the tolerance of the cutoff may be listed or not
@@ -131,38 +159,53 @@ def _problem(
     return ""
 
 
-def _open(path: Path, samples: int) -> Reader:
-    return {".sp": _open_sparse, ".bin": _open_triangles}.get(path.suffix, _open_square)(path, samples)
+def _open(path: Path, samples: int, sample: Sample) -> tuple[Reader, Numbers]:
+    """Also the samples that are to be checked. The reader numbers them by their places among those."""
+    if path.suffix in (".sp", ".mtx"):
+        return _open_sparse(path, samples, sample)
+    chosen = sample.of_square(samples)
+    return (_open_triangles if path.suffix == ".bin" else _open_square)(path, samples, chosen), chosen
 
 
-def _open_triangles(path: Path, samples: int) -> Reader:
+def _open_triangles(path: Path, samples: int, chosen: Numbers) -> Reader:
     paths = [path, *filter(Path.exists, [path.with_suffix(".N.bin")])]
     for each in paths:
         if (size := each.stat().st_size) != (wanted := 2 * samples * (samples + 1)):
             raise ValueError(f"{each.name} has {size:,} bytes instead of {wanted:,}")
 
     def read(rows: range, columns: range) -> _Block:
-        row = np.array(rows)[:, None]
-        places = row * (row + 1) // 2 + np.minimum(row, columns)
+        row = chosen[rows][:, None]
+        places = row * (row + 1) // 2 + np.minimum(row, chosen[columns])
         entries, *markers = (np.memmap(each, "<f4", "r")[places].astype(np.float64) for each in paths)
         return _Block(entries, markers=markers[0] if markers else None)
 
     return read
 
 
-def _open_square(path: Path, samples: int) -> Reader:
+def _open_square(path: Path, samples: int, chosen: Numbers) -> Reader:
     square = np.loadtxt(path, ndmin=2)
     if square.shape != (samples, samples) or not np.array_equal(square, square.T, equal_nan=True):
         raise ValueError(f"it has the shape {square.shape}, or is not symmetric")
-    return lambda rows, columns: _Block(square[rows.start : rows.stop, columns.start : columns.stop])
+    return lambda rows, columns: _Block(square[np.ix_(chosen[rows], chosen[columns])])
 
 
-def _open_sparse(path: Path, samples: int) -> Reader:
-    row, column, value = np.loadtxt(path, "i8,i8,f8", ndmin=1, unpack=True)
+def _open_sparse(path: Path, samples: int, sample: Sample) -> tuple[Reader, Numbers]:
+    row, column, value = np.loadtxt(
+        path, "i8,i8,f8", "%" if path.suffix == ".mtx" else "#", ndmin=1, unpack=True
+    )
+    if path.suffix == ".mtx":
+        with path.open() as file:
+            kind = file.readline().split()[1:]
+        if [*kind, *row[:1], *column[:1], *value[:1]] != [*_MATRIX_MARKET, samples, samples, len(row) - 1]:
+            raise ValueError("its heading does not describe its entries")
+        row, column, value = row[1:] - 1, column[1:] - 1, value[1:]
     if np.any((column < 0) | (column > row) | (row >= samples)) or np.any(
         np.diff(row * samples + column) <= 0
     ):
         raise ValueError("its entries are not those of the lower triangle, each once and in order")
+    lines = np.rec.fromarrays([row, column, value], formats="i8,i8,f8", names="row,column,value")
+    among, chosen, _ = sample.of_list(lines, (samples, samples), within=True)
+    row, column, value = (among[name].copy() for name in ("row", "column", "value"))
 
     def read(rows: range, columns: range) -> _Block:
         some = np.arange(*np.searchsorted(row, [rows.start, rows.stop]))
@@ -172,4 +215,4 @@ def _open_sparse(path: Path, samples: int) -> Reader:
         entries[at], listed[at] = value[some], True
         return _Block(entries, listed)
 
-    return read
+    return read, chosen

@@ -3,7 +3,7 @@
 import gzip
 import json
 import zlib
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from itertools import islice
 from pathlib import Path
 from typing import Literal, TextIO
@@ -13,11 +13,14 @@ from numpy.typing import NDArray
 
 from kinmul.client.export.destinations import sidecar
 from kinmul.client.transport.transfer import Progress
-from kinmul.client.verify import recount
+from kinmul.client.verify import ancestry, recount
+from kinmul.client.verify.sampling import Numbers, Sample, only
 from kinmul.data.cohorts.source import Source
+from kinmul.data.threads import in_order, threads_for
 from kinmul.errors import Corrupt, Refused
 
 SIDE = 2048  # samples of each cohort that are compared at a time
+_MOST_THREADS = 8  # for PC-Relate, whose blocks take 300 MB each
 _LINES = 1 << 16
 _LONGEST_HEADINGS = 1000  # characters
 _COUNTS = ("NSNP", "HETHET", "IBS0")
@@ -40,10 +43,19 @@ def listed_in(path: Path) -> Literal["kinship", "entries"] | None:
     return "entries" if headings[-1] == "VALUE" else "kinship"
 
 
-def verify_pairs(path: Path, a: Source, b: Source, minimum: float | None, progress: Progress | None) -> int:
+def verify_pairs(
+    path: Path,
+    a: Source,
+    b: Source,
+    minimum: float | None,
+    sample: Sample,
+    progress: Progress | None,
+    new_from: Sequence[int] = (0, 0),
+) -> int:
     """Returns the number of pairs.
 
-    If `b` is `a`, each pair within it must be listed once, either way round.
+    If `b` is `a`, each pair within it must be listed once, either way round. A pair is not to be listed if
+    its samples both come before those of `new_from`.
     """
     lines = _read(path, a, b, _LINE)
     # Earlier versions, whose notes lack this list, named degrees by the cut-offs alone. Such a degree passes
@@ -54,22 +66,100 @@ def verify_pairs(path: Path, a: Source, b: Source, minimum: float | None, progre
         lines["row"], lines["column"] = np.sort([lines["row"], lines["column"]], axis=0)
         if len(own := lines["row"][lines["row"] == lines["column"]]):
             raise _wrong(path, a, b, own[0], own[0], "are one sample")
+    lines, a, b, chosen = _sampled(lines, a, b, sample, within=a is b)
+    new_from = [int(side.searchsorted(first)) for side, first in zip(chosen, new_from, strict=True)]
     for top, left, listed in _by_block(lines, a, b, progress, triangle=a is b):
+        old = max(0, new_from[0] - top), max(0, new_from[1] - left)
+        if min(old) >= SIDE and not len(listed):
+            continue
         counts = recount.count(a.packed(top, top + SIDE), b.packed(left, left + SIDE), a.markers)
         wanted = ~(counts.kinship() < (-np.inf if minimum is None else minimum))
+        wanted[: old[0], : old[1]] = False
         wanted = np.triu(wanted, top - left + 1) if a is b else wanted
         for row, column, fault in _faults(listed, counts, wanted, top, left, excused_above):
             raise _wrong(path, a, b, top + row, left + column, fault)
     return len(lines)
 
 
-def verify_entries(path: Path, a: Source, b: Source, minimum: float | None, progress: Progress | None) -> int:
+def verify_adjusted(
+    path: Path, a: Source, minimum: float | None, sample: Sample, progress: Progress | None
+) -> tuple[int, float]:
+    """For PC-Relate. Returns the number of pairs, and within how much their kinships agree.
+
+    A pair that lies within the stated bound of the minimum may be listed or not.
+    """
+    lines = _read(path, a, a, _LINE)
+    model = ancestry.Model(a, path.with_name(f"{path.name}.pcs"))
+    lines["row"], lines["column"] = np.sort([lines["row"], lines["column"]], axis=0)
+    lines, rows, _ = sample.of_list(lines, (a.samples, a.samples), within=True)
+    a = model.restrict(rows)
+    blocks = _by_block(lines, a, a, progress, triangle=True)
+    threads = min(_MOST_THREADS, threads_for(1))
+    worst = max(in_order(lambda block: _adjusted_block(path, a, model, minimum, *block), blocks, threads))
+    return len(lines), ancestry.rounded_up(worst)
+
+
+def _adjusted_block(
+    path: Path,
+    a: Source,
+    model: ancestry.Model,
+    minimum: float | None,
+    top: int,
+    left: int,
+    listed: NDArray[np.void],
+) -> float:
+    """Raises at the block's first fault, and otherwise returns the largest difference in a kinship."""
+    least = -np.inf if minimum is None else minimum
+    exact, bound = model.kinships(range(top, top + SIDE), range(left, left + SIDE))
+    at, times = (listed["row"] - top, listed["column"] - left), np.zeros(exact.shape, int)
+    np.add.at(times, at, 1)
+    apart = np.triu(np.ones(exact.shape, bool), top - left + 1)
+    faults = {
+        "are listed twice, or are one sample": times > apart,
+        "are left out, although their kinship is {:.6g}": (times < apart)
+        & ((exact - bound >= least) | (minimum is None)),
+        "are listed, although their kinship of {:.6g} is below the minimum": (times > 0)
+        & (minimum is not None)
+        & ~(exact + bound >= least),
+    }
+    gaps = np.abs(listed["KINSHIP"] - exact[at])
+    right = (gaps <= bound[at] + 5e-6 * np.abs(exact[at])) | (
+        np.isnan(listed["KINSHIP"]) & np.isnan(exact[at])
+    )
+    for name, agrees in {"KINSHIP": right, **_adjusted_columns(a, listed, top, left)}.items():
+        faults[f"have a wrong {name}, with a kinship of {{:.6g}}"] = wrong = np.zeros(exact.shape, bool)
+        wrong[at] = ~agrees
+    for fault, where in faults.items():
+        for row, column in np.argwhere(where):
+            raise _wrong(path, a, a, top + row, left + column, fault.format(exact[row, column]))
+    return float(np.nan_to_num(gaps).max(initial=0))
+
+
+def _adjusted_columns(
+    a: Source, listed: NDArray[np.void], top: int, left: int
+) -> dict[str, NDArray[np.bool_]]:
+    """Whether each line of one block has the right counts, and the degree that goes with its kinship."""
+    if not len(listed):
+        return {}
+    (rows, first), (columns, second) = (
+        np.unique(listed[side], return_inverse=True) for side in ("row", "column")
+    )
+    packed = a.packed(top, top + SIDE)[rows - top], a.packed(left, left + SIDE)[columns - left]
+    counts = recount.Counts(*(each[first, second] for each in recount.count(*packed, a.markers)))
+    either = [counts.degree(listed["KINSHIP"] * each).astype("S") for each in (1 - 5e-6, 1 + 5e-6)]
+    right = {name: listed[name] == each for name, each in zip(_COUNTS, counts, strict=False)}
+    return right | {"DEGREE": (listed["DEGREE"] == either[0]) | (listed["DEGREE"] == either[1])}
+
+
+def verify_entries(
+    path: Path, a: Source, b: Source, minimum: float | None, sample: Sample, progress: Progress | None
+) -> int:
     """Returns the number of entries. The list cannot vouch for its own minimum: it may have been cut."""
     if minimum is None:
         raise Refused(
             "bad-input", f"{path} has no provenance; give the least entry that belongs in it as --min"
         )
-    lines = _read(path, a, b, _ENTRY)
+    lines, a, b, _ = _sampled(_read(path, a, b, _ENTRY), a, b, sample, within=False)
     for top, left, listed in _by_block(lines, a, b, progress, triangle=False):
         exact = recount.products(a.packed(top, top + SIDE), b.packed(left, left + SIDE), a.markers)
         at, times, wanted = (
@@ -90,6 +180,14 @@ def verify_entries(path: Path, a: Source, b: Source, minimum: float | None, prog
                 words = fault.format(listed=values[row, column], exact=exact[row, column])
                 raise _wrong(path, a, b, top + row, left + column, words)
     return len(lines)
+
+
+def _sampled(
+    lines: NDArray[np.void], a: Source, b: Source, sample: Sample, *, within: bool
+) -> tuple[NDArray[np.void], Source, Source, tuple[Numbers, Numbers]]:
+    lines, rows, columns = sample.of_list(lines, (a.samples, b.samples), within=within)
+    first = only(a, rows)
+    return lines, first, first if within else only(b, columns), (rows, columns)
 
 
 def _by_block(
@@ -203,7 +301,7 @@ def _row_numbers(source: Source, with_families: bool) -> dict[tuple[str, ...], i
 
 
 def _sample_ids(source: Source) -> list[str]:
-    return source.labels.samples or [str(row) for row in range(source.samples)]
+    return list(source.labels.samples or map(str, range(source.samples)))
 
 
 def _open(path: Path) -> TextIO:

@@ -1,9 +1,11 @@
 """Rechecks saved principal components, or a projection, against the researcher's own genotypes."""
 
 import base64
+import contextlib
 import json
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -22,7 +24,8 @@ from kinmul.errors import Corrupt, Refused
 T = TypeVar("T")
 
 TOLERANCE = 1e-4  # of a column's length, or of an eigenvalue
-_ROUNDING = 1e-6  # of a unit vector, or of the first eigenvalue
+_ROUNDING = 1e-6  # of a unit vector. Version 1 declared so much of the first eigenvalue
+_PAIRS_COUNTED = 5_000  # training samples, up to which later versions count each pair's markers
 _SWEEPS = 5 + 2 * recheck_pca.SEARCH_PASSES
 
 
@@ -36,6 +39,7 @@ class Saved:
     values: Floats | None  # None for a projection
     trains: NDArray[np.bool_]
     recorded: dict[str, Any]  # the provenance of its cohort, if it has any
+    version: int | None  # of the analysis, if its provenance is there
 
 
 def read(path: Path, source: Source, onto: Path | None, reading: Reading) -> tuple[Saved, Source]:
@@ -47,11 +51,13 @@ def read(path: Path, source: Source, onto: Path | None, reading: Reading) -> tup
         raise Refused("bad-input", f"{path} has no loadings beside it; for a projection, give --onto PREFIX")
     held, source = eigenvec.read_loadings(onto or path).match(source, reading)
     (frequencies, loadings), trains, recorded = eigenvec.numbers_in(held), np.ones(len(scores), bool), {}
+    version = None
     try:
         values = None if onto else np.loadtxt(eigenvec.named(path, "eigenval"), ndmin=1)
         if sidecar(path).exists():
             provenance = json.loads(sidecar(path).read_text())["provenance"]
             recorded, bits = dict(provenance["inputs"][0]), provenance["plan"]["reducer"].get("training")
+            version = int(provenance["plan"]["reducer"].get("version", 1))
             if bits:
                 packed = np.frombuffer(base64.b64decode(bits), np.uint8)
                 trains = np.unpackbits(packed, count=len(scores), bitorder="little") > 0
@@ -61,12 +67,17 @@ def read(path: Path, source: Source, onto: Path | None, reading: Reading) -> tup
         raise Corrupt(f"{path} has other components than its eigenvalues or its loadings; fetch it again")
     families = [each[0] for each in ids] if "FID" in headings else None
     samples = [each[-1] for each in ids]
-    saved = Saved(samples, families, scores, frequencies, loadings, values, trains, recorded)
+    saved = Saved(samples, families, scores, frequencies, loadings, values, trains, recorded, version)
     return saved, source
 
 
 def compare(path: Path, saved: Saved, source: Source, progress: Progress | None) -> None:
     """Raises `Corrupt` unless the saved numbers are right."""
+    if saved.version is None and saved.values is not None:
+        with contextlib.suppress(Corrupt):
+            compare(path, replace(saved, version=2), source, progress)
+            return
+        saved = replace(saved, version=1)
 
     def require(holds: object, fault: str) -> None:
         if not holds:
@@ -87,8 +98,7 @@ def compare(path: Path, saved: Saved, source: Source, progress: Progress | None)
     require(
         np.allclose(saved.frequencies, copies / np.maximum(2 * called, 1), 1e-6, 0), "a frequency is wrong"
     )
-    squares = np.concatenate(list(cohort.each(lambda _, codes: np.square(cohort.z(codes)).sum(axis=1))))
-    diagonal = (squares[:, None] * per_call * (1 - source.markers * per_call))[trains]
+    correction = _correction(saved, cohort, source, calls)
 
     def by_marker(vectors: Floats) -> Floats:
         spread = np.zeros((source.samples, vectors.shape[1]))
@@ -96,17 +106,32 @@ def compare(path: Path, saved: Saved, source: Source, progress: Progress | None)
         return cohort.transposed_times(spread)
 
     def related(vectors: Floats) -> Floats:
-        return np.asarray((cohort.times(by_marker(vectors)) * per_call)[trains] + diagonal * vectors)
+        return np.asarray((cohort.times(by_marker(vectors)) * per_call)[trains] + correction(vectors))
 
     vectors, values = scores[trains], saved.values
     require(np.allclose(vectors.T @ vectors, np.eye(len(values)), 0, TOLERANCE), "they are not orthonormal")
     require((np.diff(values) <= 0).all() and values[-1] > 0, "the eigenvalues are not in order")
     require(_near(saved.loadings, by_marker(vectors) / values), "a loading or an eigenvalue is wrong")
-    images, rounding = projected[trains] + diagonal * vectors / values, _ROUNDING * values[0] / values
+    images = projected[trains] + correction(vectors) / values
+    rounding = _ROUNDING * values[0] / values if saved.version == 1 else _ROUNDING
     require(_near(images, vectors, rounding), "a component is no eigenvector")
     beside = recheck_pca.largest_beside(vectors, related)
     require(
         beside <= values[-1] * (1 + TOLERANCE), f"a component with an eigenvalue of {beside:.4g} is left out"
+    )
+
+
+def _correction(
+    saved: Saved, cohort: "_Cohort", source: Source, calls: NDArray[np.int64]
+) -> Callable[[Floats], Floats]:
+    """The product with what the training samples' matrix has beyond Z·Zᵀ over the markers and call rates."""
+    trains = saved.trains & (calls > 0)
+    if saved.version != 1 and saved.trains.sum() <= _PAIRS_COUNTED and (calls[trains] < source.markers).any():
+        packed = np.concatenate([source.packed(*span)[trains[slice(*span)]] for span in source.spans()])
+        return partial(np.matmul, recheck_pca.pairs_shortfall(packed, saved.frequencies))
+    squares = np.concatenate(list(cohort.each(lambda _, codes: np.square(cohort.z(codes)).sum(axis=1))))
+    return partial(
+        np.multiply, (squares[trains] / calls[trains] * (1 - source.markers / calls[trains]))[:, None]
     )
 
 

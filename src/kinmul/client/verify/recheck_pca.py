@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 Floats = NDArray[np.float64]
 
 SEARCH_PASSES, _SEARCH_WIDTH = 8, 32
-_NO_CALL = 3
+_NO_CALL, _SLAB = 3, 2048
 
 
 def codes_of(packed: NDArray[np.uint8], markers: int) -> NDArray[np.uint8]:
@@ -35,6 +35,22 @@ def standardised(codes: NDArray[np.uint8], frequencies: Floats) -> Floats:
     z *= 1 / np.sqrt(np.where(variances > 0, variances, np.inf))
     z[codes == _NO_CALL] = 0
     return z
+
+
+def pairs_shortfall(packed: NDArray[np.uint8], frequencies: Floats) -> Floats:
+    """What each pair of these samples gains if its sum is divided by its own number of markers.
+
+    That is instead of by all markers times both call rates.
+    """
+    sums, shared = np.zeros((len(packed), len(packed))), np.zeros((len(packed), len(packed)), np.float32)
+    for first in range(0, len(frequencies), _SLAB):
+        some = frequencies[first : first + _SLAB]
+        codes = codes_of(packed[:, first // 4 : (first + _SLAB) // 4], len(some))
+        z, called = standardised(codes, some), (codes != _NO_CALL).astype(np.float32)
+        sums += z @ z.T
+        shared += called @ called.T
+    own = shared.diagonal().astype(np.float64)
+    return np.asarray(sums / np.maximum(shared, 1) - sums / np.outer(own, own / len(frequencies)))
 
 
 def largest_beside(known: Floats, multiply: Callable[[Floats], Floats]) -> float:

@@ -32,20 +32,22 @@ class Counts(NamedTuple):
         with np.errstate(divide="ignore", invalid="ignore"):  # rounded once, so a tie with the minimum is one
             return np.asarray((2 * fewer_het - 4 * self.opposite - one_het) / (4 * fewer_het), np.float64)
 
-    def degree(self) -> NDArray[np.str_]:
-        """The degree, if the pair shares enough heterozygous calls to support it."""
-        found, fewer_het = self.degree_by_cutoffs(), np.minimum(self.first_het, self.second_het)
+    def degree(self, adjusted: NDArray[np.float64] | None = None) -> NDArray[np.str_]:
+        """The degree by KING's kinship or an `adjusted` one, if enough heterozygous calls support it."""
+        kinship = self.kinship() if adjusted is None else adjusted
+        found, fewer_het = self.degree_by_cutoffs(kinship), np.minimum(self.first_het, self.second_het)
         with np.errstate(invalid="ignore"):
-            weak = np.where(found == "unrelated", fewer_het < 256, fewer_het * self.kinship() ** 2 < 4)
+            weak = np.where(found == "unrelated", fewer_het < 256, fewer_het * kinship**2 < 4)
         weak |= np.isin(found, ["siblings", "parent-child"]) & (fewer_het < 100)
         return np.where(weak, "unknown", found)
 
-    def degree_by_cutoffs(self) -> NDArray[np.str_]:
+    def degree_by_cutoffs(self, adjusted: NDArray[np.float64] | None = None) -> NDArray[np.str_]:
+        kinship = self.kinship() if adjusted is None else adjusted
         fewer_het = np.minimum(self.first_het, self.second_het)
         names = np.array(["unrelated", "third", "second", "siblings", "duplicate"])
-        found = names[np.digitize(self.kinship(), [0.0442, 0.0884, 0.177, 0.354])]
+        found = names[np.digitize(kinship, [0.0442, 0.0884, 0.177, 0.354])]
         found = np.where((found == "siblings") & (self.opposite < 0.01 * fewer_het), "parent-child", found)
-        return np.where(fewer_het == 0, "unknown", found)
+        return np.where((fewer_het == 0) | np.isnan(kinship), "unknown", found)
 
 
 def count(first: NDArray[np.uint8], second: NDArray[np.uint8], markers: int) -> Counts:

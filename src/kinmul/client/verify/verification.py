@@ -2,8 +2,9 @@
 
 import json
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
+from functools import partial
 from itertools import product
 from pathlib import Path
 from typing import Any, Literal, Unpack
@@ -16,15 +17,21 @@ from kinmul.client.cohorts.cohort import Cohort
 from kinmul.client.cohorts.inputs import read_inputs
 from kinmul.client.export.destinations import sidecar
 from kinmul.client.transport.transfer import Progress, in_parallel
-from kinmul.client.verify import grm_verification, pca_verification, recheck
-from kinmul.client.verify.pair_verification import listed_in, verify_entries, verify_pairs
+from kinmul.client.verify import grm_verification, pca_verification, recheck, recount
+from kinmul.client.verify.pair_verification import listed_in, verify_adjusted, verify_entries, verify_pairs
+from kinmul.client.verify.sampling import Sample, Sampled, only
 from kinmul.data import chunks
+from kinmul.data.cohorts.batches import read_grown
+from kinmul.data.cohorts.name_lists import read_lists
 from kinmul.data.cohorts.reading import Missing, Reading, ReadingOptions, with_options
 from kinmul.data.cohorts.source import Source
 from kinmul.data.cohorts.sources import Genotypes
 from kinmul.errors import Corrupt, Refused
 
 BLOCK_ENTRIES = 1 << 22
+
+
+_UNHASHED = object()
 
 
 @dataclass(frozen=True)
@@ -35,8 +42,9 @@ class Verified:
     digests: tuple[str, str]  # of the two inputs, as computed from the files
     provenance_compared: bool  # False for a table that came without one
     error_bound_log2: int | None  # a wrong table passes with at most this probability; None if it cannot
-    pairs: int | None = None  # in a .kin0 file, or in a list of large entries
+    pairs: int | None = None  # that were checked in a .kin0 file, or in a list of large entries
     tolerance: float | None = None  # of a matrix's entries beyond their rounding to float32, or of components
+    sampled: Sampled | None = None  # if only a sample was checked
 
 
 @dataclass(frozen=True)
@@ -62,6 +70,8 @@ def verify(
     *,
     progress: Progress | None = None,
     min: float | None = None,
+    sample: int | None = None,
+    batches: Sequence[Genotypes] = (),
     onto: str | os.PathLike[str] | None = None,
     missing: Missing | None = None,
     align: bool = False,
@@ -80,17 +90,27 @@ def verify(
 
     Args:
         path: The .zarr or .npy table, a list of its large entries, a .kin0 file, or a matrix's .grm.bin,
-            .grm.sp or .grm.txt file, or the .eigenvec file of `kinmul.pca` or `kinmul.project`.
+            .grm.sp, .grm.mtx or .grm.txt file, or the .eigenvec file of `kinmul.pca` or `kinmul.project`.
         a: Samples by markers: a path, a pattern or a list of paths, an array, a DataFrame or DataArray.
         b: The second cohort. Without it, the table must be A·Aᵀ.
         progress: Is called with the number of the table's blocks that are checked, and their total.
         min: For a list or a sparse matrix, the least kinship or entry that belongs in it. By default its
             provenance says.
+        sample: Checks only so many random entries, and in a list or matrix all pairs among their samples and
+            as many others. The inputs are still read whole. Printing `.sampled` says what that proves.
+        batches: What was appended to A, in that order.
         onto: For a projection, the prefix of the components that it was made on.
         all_chromosomes: For kinship or a matrix, counts X, Y and MT too, which are otherwise left out.
     """
     reading = Reading(missing=missing or Reading.missing, align=align, autosomes=autosomes, **options)
+    part = Sample(sample)
+    if isinstance(batches, str | os.PathLike) or hasattr(batches, "shape"):
+        raise Refused("bad-input", "batches is a list, with a path or an array for each batch")
+    if batches:
+        a = read_grown(a, batches, reading := read_lists(reading))
     if Path(path).suffix == ".eigenvec":
+        if sample:
+            raise Refused("bad-input", "components can only be checked as a whole; leave out --sample")
         if b is not None:
             raise Refused("bad-input", "components are those of one cohort; leave out B")
         source, _ = _own_files(a, None, replace(reading, autosomes_if_known=not all_chromosomes))
@@ -99,13 +119,15 @@ def verify(
         if b is not None:
             raise Refused("bad-input", "a relationship matrix is of one cohort with itself; leave out B")
         source, _ = _own_files(a, None, replace(reading, autosomes_if_known=not all_chromosomes))
-        return _verify_matrix(Path(path), source, min, progress)
+        return _verify_matrix(Path(path), source, min, part, progress)
     if (listed := listed_in(Path(path))) == "entries":
-        return _verify_list(Path(path), *_own_files(a, b, reading), min, progress, verify_entries)
+        return _verify_list(Path(path), *_own_files(a, b, reading), min, part, progress, verify_entries)
     if listed == "kinship":
         sides = _own_files(a, b, replace(reading, autosomes_if_known=not all_chromosomes))
-        return _verify_list(Path(path), *sides, min, progress, verify_pairs)
+        return _verify_list(Path(path), *sides, min, part, progress, verify_pairs)
     saved = _open(Path(path))
+    if sample:
+        return _verify_some(Path(path), saved, *_own_files(a, b, reading), part, progress)
     return _verify(Path(path), saved, *_own_files(a, b, reading), progress)
 
 
@@ -121,8 +143,9 @@ def _verify_list(
     a: Source,
     b: Source,
     minimum: float | None,
+    sample: Sample,
     progress: Progress | None,
-    verify_lines: Callable[[Path, Source, Source, float | None, Progress | None], int],
+    verify_lines: Callable[[Path, Source, Source, float | None, Sample, Progress | None], int],
 ) -> Verified:
     if a.markers != b.markers:
         raise Refused("bad-input", f"the inputs have {a.markers:,} and {b.markers:,} markers; pass --align")
@@ -131,17 +154,26 @@ def _verify_list(
     if compared := sidecar(path).exists():
         try:
             provenance = json.loads(sidecar(path).read_text())["provenance"]
-            recorded = [side["digest"] for side in provenance["inputs"]]
+            recorded = list(map(_recorded_digest, provenance["inputs"]))
             minimum = provenance["plan"]["reducer"]["minimum"] if minimum is None else minimum
             _compare_digests(recorded[0], a, a_digest)
             _compare_digests(recorded[1], b, b_digest)
         except (ValueError, LookupError, TypeError) as error:
             raise Corrupt(f"the provenance in {sidecar(path)} is damaged ({error!r})") from None
-    pairs = verify_lines(path, a, b, minimum, progress)
-    return Verified((a.samples, b.samples), (a_digest, b_digest), compared, None, pairs)
+    if compared and "model" in provenance:
+        pairs, tolerance = verify_adjusted(path, a, minimum, sample, progress)
+        return Verified(
+            (a.samples, a.samples), (a_digest, a_digest), compared, None, pairs, tolerance, sample.taken
+        )
+    if compared and (new_from := provenance["plan"]["reducer"].get("new_from")):
+        verify_lines = partial(verify_pairs, new_from=new_from)
+    pairs = verify_lines(path, a, b, minimum, sample, progress)
+    return Verified((a.samples, b.samples), (a_digest, b_digest), compared, None, pairs, sampled=sample.taken)
 
 
-def _verify_matrix(path: Path, source: Source, cutoff: float | None, progress: Progress | None) -> Verified:
+def _verify_matrix(
+    path: Path, source: Source, cutoff: float | None, sample: Sample, progress: Progress | None
+) -> Verified:
     notes, digest = grm_verification.notes_of(path), _digest(source)
     try:
         if recorded := notes and notes["provenance"]["inputs"][0]:
@@ -152,9 +184,9 @@ def _verify_matrix(path: Path, source: Source, cutoff: float | None, progress: P
         _compare_ids(f"the IDs beside {path}", *ids, source, recorded)
     elif notes and source.labels.samples:
         raise Refused("bad-input", f"the .grm.id that was written with {path} is absent; fetch it again")
-    grm_verification.compare(path, notes, source, cutoff, progress)
+    tolerance = grm_verification.compare(path, notes, source, cutoff, sample, progress)
     shape = source.samples, source.samples
-    return Verified(shape, (digest, digest), bool(notes), None, tolerance=grm_verification.TOLERANCE)
+    return Verified(shape, (digest, digest), bool(notes), None, tolerance=tolerance, sampled=sample.taken)
 
 
 def _verify_components(
@@ -180,10 +212,42 @@ def _digest(source: Source) -> str:
     return chunks.cohort_digest(source.samples, source.markers, list(digests))
 
 
-def _verify(path: Path, saved: _Saved, a: Source, b: Source, progress: Progress | None) -> Verified:
+def _require_shape(path: Path, saved: _Saved, a: Source, b: Source) -> None:
     if saved.shape != (a.samples, b.samples) or a.markers != b.markers:
         inputs = " and ".join(f"{side.samples:,} x {side.markers:,}" for side in (a, b))
         raise Refused("bad-input", f"{path} has the shape {saved.shape}, and the inputs are {inputs}")
+
+
+def _verify_some(
+    path: Path, saved: _Saved, a: Source, b: Source, sample: Sample, progress: Progress | None
+) -> Verified:
+    _require_shape(path, saved, a, b)
+    a_digest = _digest(a)
+    b_digest = a_digest if b is a else _digest(b)
+    if saved.attributes:
+        _compare(saved.attributes, 0, a, a_digest)
+        _compare(saved.attributes, 1, b, b_digest)
+    places = sample.entries(shape := (a.samples, b.samples))
+    (rows, down), (columns, across) = (np.unique(side, return_inverse=True) for side in places.T)
+    left, right = only(a, rows).packed(0, len(rows)), only(b, columns).packed(0, len(columns))
+
+    def check(draw: int) -> None:
+        row, column = places[draw].tolist()
+        found = _entries(saved, slice(row, row + 1), slice(column, column + 1)).item()
+        if found != (
+            exact := recount.products(left[down[draw], None], right[across[draw], None], a.markers).item()
+        ):
+            raise Corrupt(
+                f"{path} is not the product of {a.name} and {b.name}: the entry in row {row:,} and column "
+                f"{column:,} is {found}, and should be {exact}; fetch it again"
+            )
+
+    list(in_parallel(check, range(len(places)), progress))
+    return Verified(shape, (a_digest, b_digest), bool(saved.attributes), None, sampled=sample.taken)
+
+
+def _verify(path: Path, saved: _Saved, a: Source, b: Source, progress: Progress | None) -> Verified:
+    _require_shape(path, saved, a, b)
     (left, a_digest), (right, b_digest) = _sketch(a), _sketch(b)
     if saved.attributes:
         _compare(saved.attributes, 0, a, a_digest)
@@ -217,7 +281,7 @@ def _sketch(source: Source) -> tuple[_Sketch, str]:
 def _compare(attributes: dict[str, Any], side: int, source: Source, digest: str) -> None:
     try:
         recorded = attributes["provenance"]["inputs"][side]
-        axis, hashed = ("row", "column")[side], recorded["digest"]
+        axis, hashed = ("row", "column")[side], _recorded_digest(recorded)
         samples, families = attributes[f"{axis}_samples"], attributes.get(f"{axis}_families")
     except (LookupError, TypeError) as error:
         raise Corrupt(f"the table's provenance is damaged: it lacks {error}") from None
@@ -243,8 +307,13 @@ def _compare_ids(
             raise Refused("bad-input", f"{where} are wrong: the {what} IDs are not those of {source.name}")
 
 
+def _recorded_digest(recorded: dict[str, Any]) -> object:
+    """Of an input at the markers that were compared. Nobody has hashed a lookup's panel at those."""
+    return recorded["compared_digest"] or _UNHASHED if "compared_digest" in recorded else recorded["digest"]
+
+
 def _compare_digests(recorded: object, source: Source, digest: str) -> None:
-    if recorded != digest:
+    if recorded not in (digest, _UNHASHED):
         raise Refused(
             "bad-input",
             f"the table was not made from {source.name}: its genotypes hash to {digest[:16]}, and the "
@@ -253,15 +322,20 @@ def _compare_digests(recorded: object, source: Source, digest: str) -> None:
         )
 
 
+def _entries(saved: _Saved, rows: slice, columns: slice) -> NDArray[np.integer]:
+    try:
+        return np.asarray(saved.read(rows, columns))
+    except (RuntimeError, ValueError) as error:  # what Zarr's codecs raise
+        where = f"row {rows.start:,}, column {columns.start:,}"
+        raise Corrupt(f"the table's block at {where} cannot be read ({error}); fetch it again") from None
+
+
 def _observe(saved: _Saved, left: _Sketch, right: _Sketch, progress: Progress | None) -> list[int]:
     def part(block: tuple[slice, ...]) -> list[int]:
         rows, columns = block
-        try:
-            entries = saved.read(rows, columns)
-        except (RuntimeError, ValueError) as error:  # what Zarr's codecs raise
-            where = f"row {rows.start:,}, column {columns.start:,}"
-            raise Corrupt(f"the table's block at {where} cannot be read ({error}); fetch it again") from None
-        return recheck.weigh_entries(entries, left.weights[rows], right.weights[columns])
+        return recheck.weigh_entries(
+            _entries(saved, rows, columns), left.weights[rows], right.weights[columns]
+        )
 
     axes = zip(saved.shape, saved.step, strict=True)
     blocks = list(product(*([slice(at, at + step) for at in range(0, size, step)] for size, step in axes)))

@@ -5,6 +5,7 @@ from typing import Annotated
 import msgspec
 from fastapi import APIRouter, Path, Query
 
+from kinmul.coordinator.api import views
 from kinmul.coordinator.api.cohorts import refuse_sharing
 from kinmul.coordinator.api.jobs import Limit
 from kinmul.coordinator.service import Caller, Reference, Served, Whose, not_found
@@ -25,8 +26,13 @@ async def share(
     `subject` is the ID of the cohort or the job. A result that was computed from another user's cohort can
     be shared only with those who have been given that cohort too.
     """
+    is_job = subject.startswith("j-")
+    cohort = None if is_job else (await service.ledger.cohorts.find(user.name, subject)).get(subject)
+    is_own_view = cohort and cohort.facts.view and cohort.user == user.name and not cohort.borrowed_from
+    if cohort and is_own_view and await service.ledger.sharing.knows(user.name, recipient):
+        await views.make_real(service, user.name, cohort.facts)
     if not await service.ledger.sharing.share(user.name, subject, recipient, key):
-        if cohort := (await service.ledger.cohorts.find(user.name, subject)).get(subject):
+        if cohort:
             refuse_sharing(cohort.borrowed_from)
         raise not_found("cohort or job", subject)
 

@@ -9,7 +9,18 @@ from fastapi.security import HTTPBearer
 from starlette.exceptions import HTTPException
 
 import kinmul
-from kinmul.coordinator.api import access, cohorts, deriving, jobs, operation, page, sparse, tables, users
+from kinmul.coordinator.api import (
+    access,
+    cohorts,
+    deriving,
+    ids,
+    jobs,
+    operation,
+    page,
+    sparse,
+    tables,
+    users,
+)
 from kinmul.coordinator.api.gate import RequestGate, problem
 from kinmul.coordinator.service import Service
 from kinmul.protocol import models
@@ -40,7 +51,17 @@ def _routed(*security: params.Depends) -> FastAPI:
         redirect_slashes=False,
         generate_unique_id_function=lambda route: route.name,
     )
-    for routes in (jobs, tables, cohorts, deriving, sparse, access, users, operation):  # the busiest first
+    for routes in (
+        jobs,
+        tables,
+        cohorts,
+        deriving,
+        sparse,
+        ids,
+        access,
+        users,
+        operation,
+    ):  # the busiest first
         app.include_router(routes.router, dependencies=security, responses=_PROBLEMS)
     app.include_router(operation.open_router, responses=_PROBLEMS)
     app.include_router(page.router)

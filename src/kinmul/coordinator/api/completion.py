@@ -25,6 +25,9 @@ class CheckedCompletion:
     earlier: str | None
     source: str | None
     namings: int | None
+    allow_duplicate_ids: bool = False
+    ids: str | None = None  # the digest of sample IDs that were sent in blocks
+    choice: bytes = b""
 
 
 # These mirror `models.Completion`. Pydantic parses a whole document before it validates any of it, so 120 MB
@@ -50,13 +53,17 @@ class _Labels(msgspec.Struct, forbid_unknown_fields=True):
 class _Outline(msgspec.Struct, forbid_unknown_fields=True):
     digests: list[str]
     labels: _Labels = msgspec.field(default_factory=_Labels)
+    ids: str | None = None
     name: str | None = None
     shared: bool = False
     earlier: str | None = None
     namings: int | None = None
+    choice: str = ""
+    allow_duplicate_ids: bool = False
 
 
-def read(body: bytes, samples: int, markers: int, user: str = "") -> CheckedCompletion:
+def read(body: bytes, samples: int, markers: int, user: str = "", seam_rows: int = 0) -> CheckedCompletion:
+    """The labels leave out the first `seam_rows` samples."""
     try:
         outline = msgspec.json.decode(body, type=_Outline)
         asked, listed = models.Completion.model_validate(_fields(outline)), bytes(outline.labels.markers)
@@ -66,16 +73,27 @@ def read(body: bytes, samples: int, markers: int, user: str = "") -> CheckedComp
         raise Refused("bad-input", models.describe_faults(error.errors(include_input=False))) from None
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
         raise Refused("bad-input", f"the request's body cannot be read: {error!s:.300}") from None
+    if asked.ids and (asked.labels.samples, asked.labels.families) != (None, None):
+        raise Refused("bad-input", "the sample IDs are given both in blocks and among the labels")
     if len(asked.digests) != (chunks := chunk_count(samples, markers)):
         raise Refused(
             "bad-input", f"the upload has {chunks:,} chunks, but {len(asked.digests):,} digests were sent"
         )
     packed, source = (
-        labels.pack(asked.labels, samples, markers, packed_markers),
+        labels.pack(asked.labels, samples - seam_rows, markers, packed_markers),
         _source(asked.labels.sources),
     )
     return CheckedCompletion(
-        asked.digests, packed, asked.name, asked.shared, asked.earlier, source, asked.namings
+        asked.digests,
+        packed,
+        asked.name,
+        asked.shared,
+        asked.earlier,
+        source,
+        asked.namings,
+        asked.allow_duplicate_ids,
+        asked.ids,
+        choice=asked.choice.encode(),
     )
 
 

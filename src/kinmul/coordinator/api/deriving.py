@@ -4,19 +4,18 @@ import numpy as np
 from fastapi import APIRouter
 
 from kinmul.coordinator.api.cohorts import claim_bucket_once, find_upload, read_cohort
+from kinmul.coordinator.cohorts import choosing
 from kinmul.coordinator.cohorts.deriving import refuse_too_many_markers
-from kinmul.coordinator.service import Caller, Reference, Served
+from kinmul.coordinator.service import Caller, Reference, Served, Service
 from kinmul.data.chunks import chunk_count, chunk_rows
-from kinmul.data.packing import ZEROS
 from kinmul.data.tallies import HETS, MISSED, SKIPPED, WEIGHED, WEIGHT_BITS
 from kinmul.errors import Refused
 from kinmul.ledger.records.cohorts import UploadRecord
+from kinmul.ledger.records.upload_chunks import CountedChunk, Upload
 from kinmul.planning.plan import CohortFacts
 from kinmul.protocol import count_sums, models, numbers
 from kinmul.protocol.numbers import Numbers
 from kinmul.protocol.tasks import Derive
-
-MOST_ROWS = 1 << 24  # in one request
 
 router = APIRouter(prefix="/v1", tags=["cohorts"])
 
@@ -27,7 +26,7 @@ async def count_calls(
 ) -> models.Counts:
     """Counts each marker's calls of 0, 1 and 2 copies, and its missing calls. Two machines must agree."""
     cohort = (await read_cohort(service, user.name, reference)).facts
-    rows = None if asked.rows is None else await service.aside(_rows, asked.rows, cohort)
+    rows = None if asked.rows is None else await service.aside(choosing.rows_of, asked.rows, cohort)
     checksums: list[int] = []
     counts = await service.runner.deriver.count(user.name, cohort, rows, checksums=checksums)
     text = await service.aside(numbers.to_text, counts.T)
@@ -48,7 +47,7 @@ async def tally_calls(
 
 
 def _to_tally(asked: models.TallyRequest, cohort: CohortFacts) -> tuple[Numbers, tuple[bytes, ...]]:
-    rows = None if asked.rows is None else _rows(asked.rows, cohort)
+    rows = None if asked.rows is None else choosing.rows_of(asked.rows, cohort)
     if (count := cohort.samples if rows is None else len(rows)) > models.MAX_TALLIED:
         raise Refused(
             "bad-input",
@@ -96,15 +95,32 @@ async def derive_chunks(
     requests = await service.aside(_requests, upload, parent, asked)
     if upload.state == "staging":
         await claim_bucket_once(service)
-    answers = await service.runner.deriver.derive(user.name, requests, stage=upload.state == "staging")
-    parts = [answer.partition(" ") for answer in answers]
+    is_open = upload.state == "staging"
+    answers = await service.runner.deriver.derive(user.name, requests, store=is_open and not upload.choice)
+    parts = [answer.split() for answer in answers]
+    if is_open:
+        counted = (
+            CountedChunk(request.index, digest, int(norm), int(missing))
+            for request, (digest, _, norm, missing) in zip(requests, parts, strict=True)
+        )
+        await _record(service, Upload(user.name, upload.id, upload.samples, upload.markers), list(counted))
     return models.DerivedChunks(
-        digests=[part[0] for part in parts], receipts=[part[2] for part in parts] if receipts else None
+        digests=[part[0] for part in parts], receipts=[part[1] for part in parts] if receipts else None
     )
 
 
+async def _record(service: Service, upload: Upload, counted: list[CountedChunk]) -> None:
+    """Chunks are stored before their digests are known, so an upload that cannot pay for them is dropped."""
+    try:
+        await service.ledger.upload_chunks.reserve(upload, {each.chunk: each.digest for each in counted})
+    except Refused:
+        await service.ledger.cohorts.delete(upload.user, upload.id, only_unfinished=True)
+        raise
+    await service.ledger.upload_chunks.record(upload, counted)
+
+
 def _requests(upload: UploadRecord, parent: CohortFacts, asked: models.Derivation) -> list[Derive]:
-    rows, step = _rows(asked.rows, parent), chunk_rows(upload.markers)
+    rows, step = choosing.rows_of(asked.rows, parent), chunk_rows(upload.markers)
     end = asked.first_chunk * step + len(rows)
     if end > upload.samples or (end < upload.samples and end % step) or len(rows) > models.MAX_BATCH * step:
         raise Refused(
@@ -113,35 +129,5 @@ def _requests(upload: UploadRecord, parent: CohortFacts, asked: models.Derivatio
             f"{models.MAX_BATCH:,} of the upload's {chunk_count(upload.samples, upload.markers):,} chunks, "
             f"which have {step:,} each",
         )
-    columns = numbers.from_text(asked.columns, min(max(parent.markers, upload.markers), numbers.MOST_MARKERS))
-    _refuse_beyond(columns[columns != ZEROS], parent.markers, "markers")
-    if len(columns) != upload.markers:
-        raise Refused("bad-input", f"the upload has {upload.markers:,} markers, not {len(columns):,}")
-    markers = numbers.compress(columns), numbers.compress(_within(asked.swapped, upload.markers, "markers"))
-    return [
-        Derive(
-            upload.id,
-            asked.first_chunk + at // step,
-            parent,
-            numbers.compress(rows[at : at + step]),
-            *markers,
-        )
-        for at in range(0, len(rows), step)
-    ]
-
-
-def _rows(text: str, cohort: CohortFacts) -> Numbers:
-    rows = _within(text, cohort.samples, "samples")
-    if not len(rows) or (np.diff(rows) <= 0).any():
-        raise Refused("bad-input", "list at least one sample, each once and in ascending order")
-    return rows
-
-
-def _within(text: str, count: int, what: str) -> Numbers:
-    return _refuse_beyond(numbers.from_text(text, min(count, MOST_ROWS)), count, what)
-
-
-def _refuse_beyond(chosen: Numbers, count: int, what: str) -> Numbers:
-    if ((chosen < 0) | (chosen >= count)).any():
-        raise Refused("bad-input", f"the {what} are numbered from 0 to {count - 1:,}")
-    return chosen
+    markers = choosing.markers_of(asked.columns, asked.swapped, parent, upload.markers)
+    return choosing.requests_for(upload.id, asked.first_chunk, parent, rows, markers, upload.markers)

@@ -45,16 +45,17 @@ _TOKEN_ID = re.compile(f"[0-9a-f]{{{proof.ID_DIGITS}}}")
 _UNKNOWN = "the token is unknown or was revoked; ask an administrator for one"
 _OPEN = ("/", "/healthz", "/openapi.json", "/pool/certificate")  # the last checks the pool's key itself
 _COMPLETION = re.compile("POST /v1/uploads/[^/]+/complete")
-_CHOICE = re.compile("POST /v1/(uploads/[^/]+/derive|cohorts/[^/]+/(counts|tallies))")
+_CHOICE = re.compile("POST /v1/(uploads/[^/]+/(derive|ids)|cohorts/[^/]+/(counts|tallies))")
 # The requests whose answers grow with what is stored.
 _LARGE_ANSWER = re.compile(
     "GET /metrics|GET /v1/(audit|cohorts|groups|jobs|queue|shared-jobs|workers)"
-    "|GET /v1/.+/(data|labels|manifest|pairs|text|timeline)|POST /v1/.+/(above|bundle-urls|tiles|urls)"
+    "|GET /v1/.+/(data|labels|manifest|pairs|seam|text|timeline)|POST /v1/.+/(above|bundle-urls|tiles|urls)"
+    "|POST /v1/(cohorts|jobs)/.+/ids"
 )
 # The requests that confirm nothing. The answer to any other waits until its loss would be noticed.
 _UNMARKED = re.compile(
     "(GET|HEAD) .*|POST /v1/(plans|uploads)"
-    "|POST /v1/[^/]+/[^/]+/(above|arrived|bundle-urls|corrupt|counts|derive|tallies|tiles|urls)"
+    "|POST /v1/[^/]+/[^/]+/(above|arrived|bundle-urls|corrupt|counts|derive|ids|tallies|tiles|urls)"
 )
 _SUBMISSION = "POST /v1/jobs"  # it stores nothing that cannot be computed again, except in the ledger
 

@@ -5,6 +5,7 @@ import logging
 import time
 from typing import Annotated
 
+import msgspec
 from fastapi import APIRouter, Header, Query, Request, Response
 
 from kinmul.coordinator import admission
@@ -144,13 +145,13 @@ async def _pause(ended: asyncio.Event, seconds: float) -> None:
     ended.clear()
 
 
-@router.get("/jobs/{job_id}/timeline")
+@router.get("/jobs/{job_id}/timeline", response_model=list[models.Span])
 async def get_timeline(
     job_id: Reference,
     whose: Whose,
     service: Served,
     start: Annotated[int, Query(ge=-(2**40), le=2**40)] = -models.TIMELINE_PAGE,
-) -> list[models.Span]:
+) -> Response:
     """Lists which worker ran which task, and when, in the order in which the tasks ended.
 
     It gives up to 20,000 from number `start`, which counts from the end if it is negative.
@@ -158,7 +159,9 @@ async def get_timeline(
     rows = await service.ledger.jobs.timeline(whose, job_id, start)
     if rows is None:
         raise not_found("job", job_id)
-    return [models.Span(**dict(zip(models.Span.model_fields, row, strict=True))) for row in rows]
+    fields = tuple(models.Span.model_fields)  # as models, a full page would hold the event loop much longer
+    spans = [dict(zip(fields, row, strict=True)) for row in rows]
+    return Response(msgspec.json.encode(spans), media_type="application/json")
 
 
 @router.post("/jobs/{job_id}/cancel")

@@ -16,6 +16,7 @@ from kinmul.ledger.access.users import User
 from kinmul.net import certificates
 from kinmul.net.proof import token_hash
 from kinmul.planning.pool import WorkerView
+from kinmul.planning.topology import rack_of
 from kinmul.protocol import models
 from kinmul.protocol.members import Member
 from kinmul.protocol.tasks import PROTOCOL
@@ -32,7 +33,7 @@ async def health(service: Served) -> dict[str, str]:
         raise Unavailable("the ledger has not yet been reached")
     if service.ledger.marks.refusal:  # which names cohorts, and anybody may ask here
         raise Unavailable("the ledger and the store do not agree; run `kinmul doctor`")
-    service.runner.pool()
+    service.runner.census()
     return {"status": "ok"}
 
 
@@ -107,6 +108,7 @@ def _worker(member: Member, view: WorkerView | None) -> models.WorkerInfo:
     return models.WorkerInfo(
         name=member.name,
         machine=member.machine,
+        rack=rack_of(member),
         pid=member.pid,
         state=_state(member, view),
         quarantined=member.quarantined,

@@ -13,12 +13,17 @@ from fastapi import APIRouter, Query, Request, Response
 from fastapi.responses import StreamingResponse
 
 from kinmul.analyses import storage
+from kinmul.analyses.kinds import OF_RELATIONSHIPS
+from kinmul.analyses.pc_relate import PAIRS_OF
 from kinmul.config import MIB
+from kinmul.coordinator import ids
 from kinmul.coordinator.api import listing
 from kinmul.coordinator.api.tables import find_table, gzip_response, locate_tiles
 from kinmul.coordinator.cohorts import labels
 from kinmul.coordinator.maintenance import examine
+from kinmul.coordinator.offload import INLINE_BYTES
 from kinmul.coordinator.service import Caller, Reference, Served, Service, not_found
+from kinmul.data.id_blocks import BlockedIds
 from kinmul.errors import Corrupt, Refused, Unavailable
 from kinmul.gateway.reading import Wanted
 from kinmul.ledger.records.tables import TableRecord
@@ -72,11 +77,13 @@ async def related_pairs(
 ) -> Response:
     """Returns a kinship job's closest pairs with their IDs. With `sample`, only those of that IID."""
     table = await find_table(service, user.name, job_id)
-    if table.plan.reducer.kind != "kinship":
+    if table.plan.reducer.kind not in PAIRS_OF:
         raise Refused("bad-input", f"job {job_id} has the reducer {table.plan.reducer.kind!r}, and no pairs")
     tiles = await _read_all(service, user, job_id, table, request)
-    size = _work_bytes(table, tiles)
-    body = await service.offload.run(user.name, size, listing.pairs_json, job_id, table, tiles, limit, sample)
+    size, named = _work_bytes(table, tiles), await _named_ids(service, user.name, table, tiles)
+    body = await service.offload.run(
+        user.name, size, listing.pairs_json, job_id, table, named, tiles, limit, sample
+    )
     return Response(body, media_type="application/json")
 
 
@@ -85,14 +92,13 @@ async def text_file(job_id: Reference, user: Caller, service: Served, request: R
     """Returns the .kin0 or .grm.sp file that `kinmul fetch` writes, if it has up to two million lines."""
     table = await find_table(service, user.name, job_id)
     reducer = table.plan.reducer
-    if reducer.kind != "kinship" and (reducer.kind != "grm" or reducer.minimum is None):
+    if reducer.kind not in PAIRS_OF and (reducer.kind not in OF_RELATIONSHIPS or reducer.minimum is None):
         raise Refused("bad-input", f"job {job_id} has neither pairs nor a sparse relationship matrix")
     tiles = await _read_all(service, user, job_id, table, request)
     if sum(map(storage.expanded_bytes, tiles)) > MOST_TEXT_RECORD_BYTES:
         raise listing.too_long(job_id)
-    body = await service.offload.run(
-        user.name, _work_bytes(table, tiles), listing.gzipped_text, job_id, table, tiles
-    )
+    size, named = _work_bytes(table, tiles), await _named_ids(service, user.name, table, tiles)
+    body = await service.offload.run(user.name, size, listing.gzipped_text, job_id, table, named, tiles)
     zipped = "gzip" in request.headers.get("accept-encoding", "")
     source = io.BytesIO(body) if zipped else gzip.GzipFile(fileobj=io.BytesIO(body))
     parts = iter(lambda: source.read(MIB), b"")  # which Starlette draws on a thread
@@ -125,9 +131,23 @@ async def _read_all(
     return [tiles[number] for number in sorted(tiles)]
 
 
+async def _named_ids(
+    service: Service, user: str, table: TableRecord, tiles: list[bytes]
+) -> dict[str, BlockedIds]:
+    """By their digest, the IDs that lie in blocks, with only those blocks that the pairs' samples are in."""
+    if table.plan.reducer.kind not in PAIRS_OF or not (lists := ids.lists_of(table)):
+        return {}
+    named = await service.offload.run(user, _work_bytes(table, tiles), listing.named_blocks, table, tiles)
+    return {
+        each.digest: await ids.load(service.ledger.id_blocks, each, named.get(each.digest, []))
+        for each in set(lists.values())
+    }
+
+
 def _work_bytes(table: TableRecord, tiles: list[bytes]) -> int:
     """What listing these tiles takes, in the measure of `Offload`. Even an empty tile takes some work."""
     records = sum(map(storage.expanded_bytes, tiles)) + 1024 * len(tiles)
+    records += INLINE_BYTES * bool(ids.lists_of(table))  # each pair may need a block of IDs expanded
     return records + labels.json_bytes(table.row_labels, table.column_labels)
 
 

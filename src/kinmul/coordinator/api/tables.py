@@ -12,6 +12,7 @@ from fastapi.responses import StreamingResponse
 from isal import isal_zlib
 
 from kinmul.config import MIB
+from kinmul.coordinator import ids
 from kinmul.coordinator.maintenance import examine
 from kinmul.coordinator.results import bundling, manifests
 from kinmul.coordinator.service import Caller, Reference, Served, Service, not_found
@@ -45,25 +46,30 @@ async def get_manifest(
     omit_empty: bool = False,
     omit_tiles: bool = False,
     omit_many_ids: bool = False,
+    omit_id_blocks: bool = False,
 ) -> Response:
     """With `compact`, a list of IDs that equals an earlier one is left out, and `same_as` names that one.
 
     With `omit_empty`, so are the tiles of a sparse answer that have no records, and with `omit_tiles` all.
-    With `omit_many_ids`, so are the IDs of cohorts of over about 50,000 samples.
+    With `omit_many_ids`, so are the IDs of cohorts of over about 50,000 samples, and with
+    `omit_id_blocks` those that can be fetched in blocks.
     """
     table = await find_table(service, user.name, job_id, FEW_PACKED_IDS_BYTES if omit_many_ids else None)
-    if omit_many_ids and not manifests.has_few_ids(table):
-        table = msgspec.structs.replace(table, row_labels=b"", column_labels=b"")
+    lists = {} if omit_id_blocks else ids.lists_of(table)
+    if omit_many_ids and (lists or not manifests.has_few_ids(table)):
+        table, lists = msgspec.structs.replace(table, row_labels=b"", column_labels=b""), {}
     if omit_many_ids or manifests.has_few_ids(table):
-        head = manifests.head(job_id, table, compact)
+        head = manifests.head(job_id, table, compact, bool(lists))
     else:
         head = await service.offload.run(
-            user.name, manifests.FEW_IDS_BYTES, manifests.head, job_id, table, compact
+            user.name, manifests.FEW_IDS_BYTES, manifests.head, job_id, table, compact, bool(lists)
         )
     pages = [] if omit_tiles else await service.ledger.tables.digests(table.table_id)
     if not omit_tiles and sum(map(len, pages)) != costs.tile_count(table.plan):
         await find_table(service, user.name, job_id, 0)  # it may have been deleted meanwhile
-    parts = chain([head], manifests.tail(pages, omit_empty))
+    blocks = {stored: await ids.load(service.ledger.id_blocks, stored) for stored in set(lists.values())}
+    fields = ids.as_fields({name: blocks[stored] for name, stored in lists.items()})
+    parts = chain([head], fields, manifests.tail(pages, omit_empty))
     if len(head) + TILE_ENTRY_BYTES * sum(map(len, pages)) <= SHORT_BYTES:
         return Response(b"".join(parts), media_type="application/json")
     zipped = "gzip" in request.headers.get("accept-encoding", "")

@@ -1,38 +1,32 @@
 """Having workers count a stored cohort's calls, and make the chunks of cohorts that are derived from it.
 
-Freivalds' test does not cover this work, so an answer counts only when two machines have given it. If they
-differ, more are asked until two agree, and those who answered otherwise are quarantined. On a pool of one
-machine, two worker processes must agree. Nothing is remembered here: a request may be repeated anywhere.
+Freivalds' test does not cover this work, so an answer counts only when two machines have given it
+(`pool/agreement.py`). Nothing is remembered here: a request may be repeated anywhere.
 """
 
 import asyncio
-import logging
-import random
-import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from itertools import product
-from operator import attrgetter
 from typing import TypeVar
 
 import msgspec
 import numpy as np
 
-from kinmul.coordinator.cohorts.confirming import DEADLINE_S, LATE_S, call_while_live
+from kinmul.coordinator.cohorts.confirming import DEADLINE_S, LATE_S
 from kinmul.data import chunks
 from kinmul.engine.client import Engine
-from kinmul.errors import Corrupt, Refused, Unavailable
+from kinmul.errors import Refused
 from kinmul.ledger.records.members import Members
-from kinmul.net.policy import Attempt, Policy, TryAgain
+from kinmul.net.policy import Policy
 from kinmul.planning.plan import CohortFacts
+from kinmul.pool.agreement import Call, Jury, Question
 from kinmul.pool.sessions import Pool
 from kinmul.protocol import count_sums, numbers
-from kinmul.protocol.members import Member
 from kinmul.protocol.numbers import Numbers
 from kinmul.protocol.tasks import CountCalls, Derive
 
 T = TypeVar("T")
-Answers = dict[bytes, list[Member]]  # who has given each
 
 COUNTED_ROWS = 2048  # in one request to a worker, whose answer is then a 32nd of the size of what it reads
 FEWEST_COUNTED_ROWS = 512  # and then an eighth
@@ -46,17 +40,14 @@ REQUESTS_PER_USER = 2
 SLOWEST_BYTES_S = 5e6  # at which a worker is still taken to be reading
 CALL_BYTES = 60_000_000  # what it reads at that rate in the time that any call has
 
-log = logging.getLogger(__name__)
-
 
 class Deriver:
     def __init__(self, pool: Pool, engine: Engine, members: Members) -> None:
         self._pool = pool
-        self._engine = engine
-        self._members = members
+        self._jury = Jury(pool, engine, members, LATE_S / 2)
         self._policies = {
             method: Policy("worker", min_delay_s=2 * LATE_S, in_flight=4 * TASKS_PER_USER)
-            for method in ("count", "derive")
+            for method in ("count", "derive-chunk")
         }
         self._user_turns: dict[str, asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(REQUESTS_PER_USER)
@@ -115,19 +106,16 @@ class Deriver:
             await self._for_each(tally_some, range(0, len(rows), step), at_once)
         return total, count_sums.total(checksums)
 
-    async def derive(self, user: str, requests: Sequence[Derive], *, stage: bool = True) -> list[str]:
-        """Stages these chunks, and returns the workers' answers. The completion checks what was staged.
-
-        An upload that is complete needs only the digests, and its staging area has been deleted.
-        """
+    async def derive(self, user: str, requests: Sequence[Derive], *, store: bool = True) -> list[str]:
+        """The workers' answers. With `store`, the second machine that makes a chunk also stores it."""
         agreed: dict[int, str] = {}
 
         async def derive_one(request: Derive) -> None:
             def with_answers(made: Iterable[bytes]) -> Derive:
-                return msgspec.structs.replace(request, stage_if=tuple(made) if stage else ())
+                return msgspec.structs.replace(request, store_if=tuple(made) if store else ())
 
             read_bytes = _read_bytes(request.parent, numbers.expand(request.rows, request.parent.samples))
-            agreed[request.index] = (await self._agreed("derive", with_answers, read_bytes)).decode()
+            agreed[request.index] = (await self._agreed("derive-chunk", with_answers, read_bytes)).decode()
 
         async with self._user_turns[user]:
             await self._for_each(derive_one, requests)
@@ -155,74 +143,24 @@ class Deriver:
         self, method: str, request: Callable[[Iterable[bytes]], CountCalls | Derive], read_bytes: int
     ) -> bytes:
         """The first answer that two machines give. `request` is told the answers that there are so far."""
-        answers: Answers = {}
-        while True:
-            payload = msgspec.msgpack.encode(request(answers))
-            member, answer = await self._ask(method, payload, answers, read_bytes)
-            answers.setdefault(answer, []).append(member)
-            if len(set(map(self._places(), answers[answer]))) > 1:
-                del answers[answer]
-                await self._quarantine(each for outvoted in answers.values() for each in outvoted)
-                return answer
-
-    async def _ask(
-        self, method: str, payload: bytes, answers: Answers, read_bytes: int
-    ) -> tuple[Member, bytes]:
-        """One more worker's answer."""
         if len(self._pool.sessions) == 1:
             raise Refused(
                 "too-few-workers",
                 "two workers must agree on a cohort's genotypes, and the pool has 1; add workers",
             )
-        deadline = time.monotonic() + DEADLINE_S
-        while not (members := self._candidates(answers)):
-            if time.monotonic() > deadline:
-                raise Unavailable(f"two machines must agree on a cohort's genotypes, and {_lack(answers)}")
-            await asyncio.sleep(LATE_S)
-
         timeout_s = DEADLINE_S + read_bytes / SLOWEST_BYTES_S
         hold_s = max(0, read_bytes - CALL_BYTES) / SLOWEST_BYTES_S
 
-        async def send(attempt: Attempt) -> tuple[Member, bytes]:
-            try:
-                answer = await call_while_live(
-                    self._pool, self._engine, attempt.endpoint, method, payload, hold_s
-                )
-            except Corrupt as error:  # it may be this worker's disk or link, and not the store
-                raise TryAgain(str(error)) from error
-            return members[attempt.endpoint], answer
+        async def read(reply: bytes) -> bytes:
+            return reply
 
-        return await self._policies[method].call(list(members), send, timeout_s=timeout_s)
+        def call(answers: Sequence[bytes]) -> Call[bytes]:
+            return Call(method, request(answers), read, self._policies[method], timeout_s, DEADLINE_S, hold_s)
 
-    def _candidates(self, answers: Answers) -> dict[str, Member]:
-        """The live workers whose answer could settle it, best first.
-
-        Of a machine that has answered, another worker is asked only in a dispute, and last.
-        """
-        place = self._places()
-        asked = [member for members in answers.values() for member in members]
-        names, places = {each.name for each in asked}, {place(each) for each in asked}
-        sessions, now = self._pool.sessions.values(), time.monotonic()
-        fresh = [each for each in sessions if each.live and each.member.name not in names]
-        if len(answers) < 2:
-            fresh = [each for each in fresh if place(each.member) not in places]
-        random.shuffle(fresh)
-        fresh.sort(key=lambda each: (place(each.member) in places, each.slow_until > now))
-        return {each.member.name: each.member for each in fresh}
-
-    def _places(self) -> Callable[[Member], str]:
-        """Gives a worker's failure domain. Two answers count as two only if their domains differ.
-
-        The domain is the machine, unless the pool has only one, counting those that are down or have left.
-        """
-        return attrgetter("name" if len(self._pool.machines) == 1 else "machine")
-
-    async def _quarantine(self, outvoted: Iterable[Member]) -> None:
-        for member in outvoted:
-            log.warning("%s read a cohort differently from two other machines", member.name)
-            reason = "it read a cohort's genotypes differently from two machines that agreed"
-            await self._members.quarantine(member.name, reason, None)
-            self._pool.ban(member.name)
+        protocol = 18 if isinstance(first := request(()), Derive) or first.cohort.view else 0
+        return await self._jury.agreed(
+            Question("a cohort's genotypes", call, both_at_once=method == "count", protocol=protocol)
+        )
 
 
 def refuse_too_many_markers(cohort: CohortFacts) -> None:
@@ -244,12 +182,3 @@ def _counted_rows(rows: int, markers: int, workers: int) -> int:
 def _read_bytes(cohort: CohortFacts, rows: Numbers) -> int:
     touched = len(np.unique(rows // chunks.chunk_rows(cohort.markers)))
     return touched * chunks.CHUNK_BYTES
-
-
-def _lack(answers: Answers) -> str:
-    if len(answers) < 2:
-        return (
-            f"only {len(answers)} answered in {DEADLINE_S:.0f} s; `kinmul doctor` names those that are away"
-        )
-    sides = " against ".join(", ".join(each.name for each in members) for members in answers.values())
-    return f"the workers differ ({sides}), with no other machine to settle it; tell the operator"

@@ -2,6 +2,7 @@
 
 import zlib
 from collections.abc import Iterator, Mapping, Sized
+from functools import lru_cache
 from itertools import repeat
 from typing import Any, NamedTuple
 
@@ -9,6 +10,7 @@ import msgspec
 from pydantic_core import PydanticSerializationError
 
 from kinmul.config import MIB
+from kinmul.coordinator import ids
 from kinmul.coordinator.offload import INLINE_BYTES
 from kinmul.data import species
 from kinmul.data.labels import (
@@ -74,6 +76,13 @@ def pack(
     return packed
 
 
+def with_ids_in_blocks(packed: PackedLabels, digest: str, families: bool) -> PackedLabels:
+    """From labels that have no sample IDs."""
+    text = ids.marked(zlib.decompress(packed.sample_labels), families=families)
+    digests = packed.label_digests | {"samples": digest}
+    return PackedLabels(digests, zlib.compress(text, label_limits.LEVEL), packed.marker_labels)
+
+
 def _as_json(part: models.Labels | models.Markers, **chosen: Any) -> bytes:
     try:
         return part.model_dump_json(**chosen).encode()
@@ -92,12 +101,14 @@ def json_bytes(*compressed: bytes) -> int:
     return sum(len(zlib.decompressobj().decompress(each, INLINE_BYTES + 1)) for each in compressed)
 
 
-def as_json(packed: PackedLabels) -> bytes:
-    """Joins the two parts as text, so that no ID becomes an object."""
+def as_json(packed: PackedLabels, omit_ids: bool = False) -> bytes:
+    """Joins the two parts as text, so that no ID becomes an object. Lists that lie in blocks are left out."""
     fields = msgspec.json.decode(zlib.decompress(packed.sample_labels), type=dict[str, msgspec.Raw])
-    markers = msgspec.Raw(zlib.decompress(packed.marker_labels))
+    fields = {name: value for name, value in fields.items() if name in _NOTES or not omit_ids}
+    markers = msgspec.Raw(zlib.decompress(packed.marker_labels) if packed.marker_labels else b"{}")
     blank = models.Labels().model_dump()  # for the fields that the first versions did not store
-    return msgspec.json.encode(blank | fields | {"markers": markers})
+    apart, whole = ids.in_blocks(packed.sample_labels), blank | fields | {"markers": markers}
+    return msgspec.json.encode({name: value for name, value in whole.items() if name not in apart})
 
 
 def differences(a: PackedLabels, b: PackedLabels) -> str | None:
@@ -126,14 +137,21 @@ def differences(a: PackedLabels, b: PackedLabels) -> str | None:
     return marker_differences(left, right, autosomes=autosomes)
 
 
-def not_autosomal(packed: PackedLabels) -> int:
+def not_autosomal(packed: PackedLabels, user: str = "") -> int:
     """How many markers lie on X, Y or MT. Refuses a cohort in which 23, 24 or 26 may be autosomes."""
-    markers, census = _markers(packed), species.Census()
-    census.add(zip(markers.chromosomes or (), markers.positions or repeat(0), strict=False))
+    census = _census(user, packed.marker_labels)
     declared = recorded_autosomes(_steps(packed))
     if not declared and species.NUMBERED & census.counts.keys():
         census.require_human("the cohort")
     return sum(count for name, count in census.counts.items() if not is_autosome(name, declared))
+
+
+@lru_cache(maxsize=2)
+def _census(user: str, marker_labels: bytes) -> species.Census:
+    """Both sides of every lookup in a panel have the same. As in a completion, each user's are kept apart."""
+    markers, census = models.Markers.model_validate_json(zlib.decompress(marker_labels)), species.Census()
+    census.add(zip(markers.chromosomes or (), markers.positions or repeat(0), strict=False))
+    return census
 
 
 def _steps(packed: PackedLabels) -> list[Step]:

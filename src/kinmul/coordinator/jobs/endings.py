@@ -25,3 +25,8 @@ class Endings:
     def announce(self, job_id: str) -> None:
         for ended in self._watchers.get(job_id, ()):
             ended.set()
+
+    def announce_all(self) -> None:
+        """Has every poll look again, since an ending may have been missed."""
+        for job_id in self._watchers:
+            self.announce(job_id)

@@ -31,6 +31,7 @@ from kinmul.scheduling.events import (
     TimePassed,
     WorkerDown,
     WorkerReleased,
+    WorkerSilent,
     WorkerUp,
 )
 from kinmul.scheduling.job import JobScheduler
@@ -138,8 +139,8 @@ class OwnedJob:
                 claim.done,
                 workers,
                 now,
-                machines=self._pool.machines,
-                misheard=self._pool.misheard,
+                machines=self._pool.topology.machines,
+                health=self._pool.health,
                 # A ledger that has lost a claim gives its epoch again, and tiles are released by task.
                 first_task=secrets.randbits(30) << 32,
                 lost=claim.lost,
@@ -149,7 +150,10 @@ class OwnedJob:
             self._earlier_s = claim.running_s + now - self._began
             forecast_s = claim.forecast_s or costs.forecast(claim.plan, workers).cold_seconds
             self._outlook = Outlook(
-                self._job.state, forecast_s, costs.tile_count(claim.plan), self._earlier_s
+                self._job.state,
+                forecast_s,
+                costs.tile_count(claim.plan) - claim.plan.old_tiles,
+                self._earlier_s,
             )
         if now >= self._survey_at:
             self._survey_at = now + SURVEY_EVERY_S
@@ -191,9 +195,7 @@ class OwnedJob:
 
     def load_on(self, name: str) -> Load | None:
         slot = self._job and self._job.state.by_name.get(name)
-        return (
-            Load(self.claim.rank, self.remaining_s) if slot and (slot.products or slot.tile_tasks) else None
-        )
+        return Load(self.claim.rank, self.remaining_s) if slot and (slot.queued or slot.tile_tasks) else None
 
     def reported(self, name: str, outcome: Outcome) -> None:
         self._queue_event(TaskEnded(name, outcome))
@@ -205,6 +207,9 @@ class OwnedJob:
         if up:
             self._note_address(name)
         self._queue_event(WorkerUp(name) if up else WorkerDown(name, for_good))
+
+    def worker_silent(self, name: str) -> None:
+        self._queue_event(WorkerSilent(name))
 
     async def release_leftovers(self, sessions: list[WorkerSession]) -> None:
         """Has these workers drop the tiles that no owner will ever commit, and that would fill their room.
@@ -243,7 +248,7 @@ class OwnedJob:
         return self._job
 
     def _survey(self) -> PoolSeen:
-        return PoolSeen(self._pool.views(self._pool.sample(), self.claim.rank), self._pool.machines)
+        return PoolSeen(self._pool.views(self._pool.sample(), self.claim.rank), self._pool.topology.machines)
 
     def _outranked(self, job: JobScheduler) -> Outranked:
         sessions = (self._pool.sessions.get(slot.name) for slot in job.state.slots)

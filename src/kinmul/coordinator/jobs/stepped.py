@@ -15,12 +15,11 @@ from kinmul.engine.client import Engine
 from kinmul.errors import KinmulError, Unavailable
 from kinmul.ledger import Ledger
 from kinmul.ledger.records.ownership import Claim, Fenced, JobProgress
-from kinmul.planning.pool import WorkerView
 from kinmul.planning.steps import LEADERS
 from kinmul.pool.sessions import Pool, WorkerSession
-from kinmul.protocol.steps import Crew, Dismiss, Lead, Led
+from kinmul.protocol.steps import LEAST_PROTOCOL, Crew, Dismiss, Lead, Led, Span
 from kinmul.protocol.tasks import Address
-from kinmul.scheduling.steps import RESERVE, Leaders, crew_order
+from kinmul.scheduling.steps import RESERVE, Leaders, choose_roles, crew_order
 
 log = logging.getLogger(__name__)
 
@@ -43,12 +42,15 @@ class SteppedJob:
         self.claim = claim
         self._pool, self._ledger, self._engine = pool, ledger, engine
         self._confirm_failure = confirm_failure  # it raises, unless the reason holds
-        self._leaders = Leaders(claim.plan, self._domain)
+        self._leaders = Leaders(claim.plan, lambda: pool.topology)
         self._crew: Crew | None = None  # until there is a worker for it
         self._polls: dict[str, asyncio.Task[None]] = {}
         self._recorded: set[str] = set()  # quarantines
         self._news = asyncio.Event()
-        self._began = time.monotonic()
+        self._began = time.monotonic() - claim.running_s  # under its first owner
+        self._helpers: dict[int, tuple[Address, ...]] = {}  # by the leaders' seats
+        self._spans: list[Span] = []  # that are not in the ledger yet
+        self._spans_recorded = 0
 
     async def run(self) -> None:
         """Returns when the job's end is in the ledger, or when it is no longer ours. Any error is a bug."""
@@ -73,9 +75,6 @@ class SteppedJob:
     async def release_archived(self) -> None:
         """Nothing is archived before the job's end."""
 
-    def _domain(self, worker: WorkerView) -> str:
-        return worker.machine if len(self._pool.machines) > 1 else worker.name
-
     def _is_live(self, name: str) -> bool:
         return bool((session := self._pool.sessions.get(name)) and session.live)
 
@@ -93,17 +92,24 @@ class SteppedJob:
     def _call(self, count: int) -> None:
         plan, pool = self.claim.plan, self._pool
         # A cohort has the same workers each time, so that their caches are warm and a new owner finds them.
-        usual = [each.name for each in pool.homes.of(plan.a.digest, 2 * (plan.slots + LEADERS + RESERVE))]
-        workers = crew_order(pool.views(dict.fromkeys([*usual, *pool.sample()]), self.claim.rank))
+        usual = [each.name for each in pool.homes.of(plan.a.digest, 3 * (plan.slots + LEADERS + RESERVE))]
+        views = pool.views(dict.fromkeys([*usual, *pool.sample()]), self.claim.rank)
+        workers = crew_order(
+            [each for each in views if pool.sessions[each.name].member.protocol >= LEAST_PROTOCOL]
+        )
         if not workers:
             return
         addresses = {each.name: each for each in pool.homes.pool}
         if self._crew is None:
-            ring = [addresses[each.name] for each in workers]
-            holders = tuple(ring[slot % len(ring)] for slot in range(plan.slots))
-            self._crew = Crew(holders, tuple(ring[plan.slots + LEADERS :][:RESERVE]))
-        holding = {each.name for each in self._crew.holders}
-        workers.sort(key=lambda each: (each.slow, each.name in holding))
+            roles = choose_roles(plan, workers)
+            parts = (tuple(addresses[each.name] for each in part) for part in (roles.holders, roles.reserve))
+            self._crew, workers = Crew(*parts), roles.leaders + workers
+            count = max(count, len(roles.leaders))
+            for seat, helpers in enumerate(roles.helpers):
+                self._helpers[seat] = tuple(addresses[each.name] for each in helpers)
+        holding, reserve = ({each.name for each in part} for part in (self._crew.holders, self._crew.reserve))
+        raw = {each.name for slot, each in enumerate(self._crew.holders) if slot % plan.workers < plan.p}
+        workers.sort(key=lambda each: (each.slow, *(each.name in part for part in (raw, holding, reserve))))
         for name in self._leaders.call(workers, count, self._is_live, time.monotonic()):
             self._polls[name] = self._group.create_task(self._poll(name, self._crew))
 
@@ -116,7 +122,10 @@ class SteppedJob:
         ):
             now = Crew(*(tuple(map(self._current, each)) for each in (crew.holders, crew.reserve)))
             absent = tuple({each.name for each in now.holders + now.reserve if not self._is_live(each.name)})
-            asked = Lead(claim.job_id, claim.epoch, claim.plan, claim.rank, now, tiles, HOLD_S, absent)
+            helpers = self._helpers.get(leader.seat, ())
+            asked = Lead(
+                claim.job_id, claim.epoch, claim.plan, claim.rank, now, tiles, HOLD_S, absent, helpers
+            )
             try:
                 answer = await self._engine.call(
                     session.member.actor, "lead", msgspec.msgpack.encode(asked), HOLD_S
@@ -127,9 +136,21 @@ class SteppedJob:
                     await asyncio.sleep(RETRY_S)
                     continue
                 said = Led(trouble=f"{name} did not lead: {error}")
+            self._note_spans(name, said)
             self._leaders.heard(name, said, time.monotonic())
             if self._leaders.segments is not None or self._leaders.failure or self._unrecorded():
                 self._news.set()
+
+    def _note_spans(self, name: str, said: Led) -> None:
+        """All leaders see the same products, so those are taken only from the first one that is live."""
+        now_s, first = time.monotonic() - self._began, next(filter(self._is_live, self._leaders.called), name)
+        self._spans += [
+            each._replace(
+                start_s=round(max(0, now_s + each.start_s), 4), end_s=round(max(0, now_s + each.end_s), 4)
+            )
+            for each in said.spans
+            if each.kind != "multiply" or name == first
+        ]
 
     def _current(self, address: Address) -> Address:
         """A worker that has restarted may have another port."""
@@ -149,7 +170,7 @@ class SteppedJob:
             try:
                 await self._quarantine()
                 segments, failure = self._leaders.segments, self._leaders.failure
-                done = segments is not None
+                done, spans = segments is not None, len(self._spans)
                 await ownership.commit(
                     claim.job_id,
                     claim.epoch,
@@ -158,6 +179,7 @@ class SteppedJob:
                     finished=done,
                     owner=claim.owner,
                 )
+                self._spans, self._spans_recorded = self._spans[spans:], self._spans_recorded + spans
                 if failure and not done:
                     await self._confirm_failure(failure)
                     await ownership.fail(claim.job_id, claim.epoch, failure, claim.owner)
@@ -195,6 +217,8 @@ class SteppedJob:
                 kind: total([0, *(each.cpu_s.get(kind, 0) for each in said)])
                 for kind, total in _TOTALS.items()
             },
+            timeline=list(map(tuple, self._spans)),
+            timeline_from=self._spans_recorded,
             steps_done=said[:2][-1].steps if said else 0,
         )
 

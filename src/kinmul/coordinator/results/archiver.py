@@ -17,6 +17,7 @@ import msgspec
 from kinmul.config import Config
 from kinmul.coordinator.results.backlog import RELAY, Backlog, Call, Entry
 from kinmul.coordinator.results.losses import Losses
+from kinmul.coordinator.results.pacing import Pace
 from kinmul.engine.client import Engine
 from kinmul.errors import Corrupt, KinmulError, Refused, Unavailable
 from kinmul.gateway import packing
@@ -35,7 +36,7 @@ BUSY_S, IDLE_S = 0.1, 1.0  # between looks at the ledger's backlog
 # Unless somebody waits for it, it rests so long for each table in hand however often it is woken. A stream of
 # small tables then shares its calls to the ledger, the store's mark and the workers.
 GATHER_S, LONGEST_GATHER_S = 0.02, 0.25
-UPLOADS_EVERY_S = 0.5  # between looks for uploads, to which it gives way
+UPLOADS_EVERY_S = 0.25  # between looks for uploads, to which it gives way
 PLAN_EVERY_S = 0.1
 RECORDED_AT_ONCE = 4096
 RELEASE_EVERY_S = 1.0
@@ -78,18 +79,21 @@ class Archiver:
         self._marking: asyncio.Task[list[Entry]] | None = None
         self._unmarked_since = time.monotonic()  # every tile that awaits its mark was stored later
         self._lost: list[Entry] = []
-        self._losses = Losses()
+        self._losses, self._pace = Losses(), Pace()
         self._rereading = asyncio.Semaphore(REREADS_AT_ONCE)
         self._refusals: dict[str, str] = {}  # by table, until the ledger knows
         self._tasks: set[asyncio.Task[None]] = set()
         self._woken = asyncio.Event()
         self._running = False
-        self._uploads_at = 0.0
 
     async def run(self) -> None:
         """Call it once the pool is known, since a holder that is not in it counts as gone."""
         self._running = True
-        await asyncio.gather(*map(_keep_doing, (self._follow_ledger, self._keep_planning, self._release)))
+        await asyncio.gather(
+            *map(
+                _keep_doing, (self._follow_ledger, self._keep_planning, self._look_for_uploads, self._release)
+            )
+        )
 
     @property
     def is_anyone_uploading(self) -> bool:
@@ -141,9 +145,11 @@ class Archiver:
                 self._after[table.id] = table.tiles[-1].tile
         self._backlog.hurry((table.id for table in behind if table.awaited), now)
         self._backlog.keep_only({table.id for table in behind}, now)
-        if now >= self._uploads_at:
-            self._uploads_at = now + UPLOADS_EVERY_S
-            self._backlog.yielding = await self._ledger.archive.is_anyone_uploading()
+
+    async def _look_for_uploads(self) -> None:
+        """By itself, since the rest waits for marks, and those are slowest just when uploads are."""
+        await asyncio.sleep(UPLOADS_EVERY_S if self._backlog.tables else 2 * UPLOADS_EVERY_S)
+        self._backlog.yielding = await self._ledger.archive.is_anyone_uploading()
 
     def _is_able(self) -> bool:
         """An archiver that gets nowhere may be the one that is cut off. It then lets others try too."""
@@ -169,6 +175,7 @@ class Archiver:
         self._start_calls()
 
     def _start_calls(self) -> None:
+        self._backlog.share = self._pace.share
         for call in self._backlog.start(time.monotonic()):
             self._tasks.add(task := asyncio.create_task(self._call(call)))
             task.add_done_callback(self._tasks.discard)
@@ -195,6 +202,8 @@ class Archiver:
             self._refusals[tiles[len(answer.stored) + len(answer.lacking)].table_id] = answer.no_room
         elif answer.unavailable:
             log.info("%s could not archive tiles: %s", call.holder, answer.unavailable)
+        elif len(answer.stored) + len(answer.lacking) < len(tiles):
+            self._pace.slow_down()  # the worker has run out of time, and its write goes on without a stream
         self._backlog.ended(call, answer, time.monotonic())
         self._start_calls()
         if not self._tasks - {asyncio.current_task()}:
@@ -267,6 +276,7 @@ class Archiver:
         except marks.Mismatch:
             self._backlog.forget(stored)
             raise
+        self._pace.marked(time.monotonic() - listed_at, is_held_back=self._backlog.is_held_back)
         if time.monotonic() - self._unmarked_since > RESTART_S:
             held = await self._are_here([entry.tile for entry in stored])
             self._backlog.forget(entry for entry, is_held in zip(stored, held, strict=True) if not is_held)
@@ -299,7 +309,9 @@ class Archiver:
         held = [(each, holding) for each in self._pool.sessions.values() for holding in each.holdings]
         if not held:
             return
-        needed = await self._ledger.archive.needed({holding.job for _, holding in held})
+        needed = await self._ledger.archive.needed(tables := {holding.job for _, holding in held})
+        self._backlog.drop(tables - needed)  # `_follow_ledger` may be waiting for a slow mark
+        self._lost = [entry for entry in self._lost if entry.tile.table_id in self._backlog.tables]
         for session, holding in held:
             release = Release(holding.job, up_to=holding.newest)
             if holding.job not in needed and release not in session.releases:

@@ -1,8 +1,9 @@
 """Which holder is to copy which tiles next, and which tiles are lost. It has no clock and does no I/O.
 
 A call asks one worker to copy a batch of tiles, one after another. So the calls in flight are the streams
-that the store sees. Their number is fixed: enough to keep the store busy, and few enough that a reader's tile
-or a running job's input does not wait in a long queue there.
+that the store sees. There are enough to keep the store busy, and few enough that an upload, a reader's tile
+or a job's input does not wait in a long queue there. That queue is one of bytes, so a large segment takes
+several streams.
 """
 
 import itertools
@@ -21,6 +22,7 @@ from kinmul.protocol.tiles import Copied
 
 BATCH_TILES, BATCH_BYTES = 16, 8 * MIB  # about a second of one stream, since a batch cannot be called back
 READER_BATCH_TILES = 2
+STREAM_BYTES, WIDEST_CALL = 2 * MIB, 4  # an object takes a stream for each so many bytes, up to so many
 CALLS_PER_HOLDER = 4  # in the background, and as many again for readers
 # A call is late after this much, plus three times its tiles' usual time. The other holder is then asked.
 LATE_S, READER_LATE_S, LATE_FACTOR = 1.0, 0.15, 3
@@ -61,6 +63,11 @@ class Call:
     began: float = 0
     late_at: float = 0
 
+    @property
+    def sizes(self) -> list[float]:
+        """Of its tiles, in units of `STREAM_BYTES`. A smaller one takes about as long."""
+        return [max(1, entry.tile.size_bytes / STREAM_BYTES) for entry in self.entries]
+
 
 class Backlog:
     """The part of the ledger's backlog that this coordinator is working on."""
@@ -68,10 +75,11 @@ class Backlog:
     def __init__(self, streams: int) -> None:
         self.tables: dict[str, dict[int, Entry]] = {}
         self.yielding = False  # jobs need the store
+        self.share = 1.0  # of the streams, for tiles that nobody waits for: see `pacing`
         self._streams = streams
         self._calls: set[Call] = set()
         self._planned: deque[Call] = deque()
-        self._tile_s = 0.03  # the usual time to copy a tile
+        self._tile_s = 0.03  # the usual time to copy a tile of up to `STREAM_BYTES`
         self._hurried_until: dict[str, float] = {}
         self._read_until: dict[str, float] = {}
         self._answering: Set[str] = set()
@@ -109,11 +117,21 @@ class Backlog:
         """Whether a job or a reader waits for one of the tables."""
         return bool(self._hurried_until or self._read_until)
 
+    @property
+    def is_held_back(self) -> bool:
+        """Whether calls wait for a stream."""
+        return bool(self._planned)
+
     def keep_only(self, table_ids: Set[str], now: float) -> None:
         self._hurried_until = {each: until for each, until in self._hurried_until.items() if until > now}
         self._read_until = {each: until for each, until in self._read_until.items() if until > now}
         for table_id in self.tables.keys() - table_ids - self._hurried_until.keys() - self._read_until.keys():
             del self.tables[table_id]
+
+    def drop(self, table_ids: Set[str]) -> None:
+        """For tables that need no archiving any more, as when they are deleted."""
+        self.tables = {name: table for name, table in self.tables.items() if name not in table_ids}
+        self._planned = deque(each for each in self._planned if each.entries[0].tile.table_id in self.tables)
 
     def forget(self, entries: Iterable[Entry]) -> None:
         for entry in entries:
@@ -158,27 +176,37 @@ class Backlog:
         """The planned calls for which there is a stream now. Readers have as many again of their own."""
         counted = [call for call in self._calls if call.holder in self._answering or call.holder == RELAY]
         failing = self._failing_calls()
-        streams = Counter(call.for_reader for call in counted) - failing
+        streams: Counter[bool] = Counter()
+        for call in counted:
+            streams[call.for_reader] += self._streams_of(call, now) * (call.holder not in self._failing)
         at_holder = Counter((call.holder, call.for_reader) for call in counted)
         # Late calls do not count towards a smaller share, or one slow holder could take all of that.
-        late = Counter(c.for_reader for c in counted if now > c.late_at and c.holder not in self._failing)
+        late: Counter[bool] = Counter()
+        for call in (each for each in counted if now > each.late_at and each.holder not in self._failing):
+            late[call.for_reader] += self._streams_of(call, now)
         started, passed = [], []
         while self._planned and (self._planned[0].for_reader or streams.total() < self._streams):
             call = self._planned.popleft()
             place = call.holder, call.for_reader
-            hurried = self._hurried_until.get(call.entries[0].tile.table_id, 0) > now
+            hurried = self._is_hurried(call, now)
             call.awaited = call.for_reader or hurried
             most = self._streams * (YIELDING_SHARE if self.yielding and not hurried else 1)
-            most = min(self._streams, most + (late[True] if call.for_reader else late.total()))
+            paced = self._streams if call.awaited else max(2 * WIDEST_CALL, self._streams * self.share)
+            # Late writes may all be waiting at one slow disk, so they make room for only so many others.
+            most = min(
+                self._streams, 2 * paced, min(most, paced) + (late[True] if call.for_reader else late.total())
+            )
             count = failing if call.holder in self._failing else streams
             if (
-                (streams[True] if call.for_reader else streams.total()) >= most
+                (is_full := (streams[True] if call.for_reader else streams.total()) >= most)
                 or at_holder[place] >= CALLS_PER_HOLDER
                 or (count is failing and failing[call.for_reader] >= FAILING_SHARE * self._streams)
             ):
                 passed.append(call)
+                if is_full and not (call.packed or self._goes_first(call.entries[0].tile.table_id, now)):
+                    break  # none of the rest is more urgent
             elif self._begin(call, now):
-                count[call.for_reader] += 1
+                count[call.for_reader] += 1 if count is failing else self._streams_of(call, now)
                 at_holder[place] += 1
                 started.append(call)
         self._planned.extendleft(reversed(passed))
@@ -209,7 +237,8 @@ class Backlog:
         if answer.no_room or answer.unavailable:
             self._retry_at[call.holder] = now + RETRY_S
         elif answer.stored and not call.packed:  # capped, or one pause would put off all hedges as long again
-            took_s = min((now - call.began) / len(answer.stored), 4 * self._tile_s + 0.01)
+            size = sum(map(call.sizes.__getitem__, answer.stored))
+            took_s = min((now - call.began) / size, 4 * self._tile_s + 0.01)
             self._tile_s += (took_s - self._tile_s) / 8
 
     def _relay_failed(self, entry: Entry, now: float) -> None:
@@ -218,6 +247,15 @@ class Backlog:
         entry.unrelayed_since = min(entry.unrelayed_since, now)
         if now - entry.unrelayed_since >= READER_AWAY_S:
             entry.lacking |= {RELAY, *self._failing.intersection(self._answering, entry.tile.holders)}
+
+    def _is_hurried(self, call: Call, now: float) -> bool:
+        return self._hurried_until.get(call.entries[0].tile.table_id, 0) > now
+
+    def _streams_of(self, call: Call, now: float) -> int:
+        """What somebody waits for may fill the store's queue."""
+        if call.for_reader or self._is_hurried(call, now):
+            return 1
+        return min(WIDEST_CALL, round(max(call.sizes)))
 
     def _failing_calls(self) -> Counter[bool]:
         """By whether they are for a reader."""
@@ -303,7 +341,7 @@ class Backlog:
             return False
         call.only_looks = not self._answering
         least_s = READER_LATE_S if call.for_reader else LATE_S
-        call.began, call.late_at = now, now + least_s + LATE_FACTOR * self._tile_s * len(call.entries)
+        call.began, call.late_at = now, now + least_s + LATE_FACTOR * self._tile_s * sum(call.sizes)
         self._calls.add(call)
         for entry in call.entries:
             entry.calls.append(call)

@@ -20,7 +20,7 @@ class Examiner:
 
     async def is_intact(self, placed: StoredSegment) -> bool:
         """The store is slow to give up on a rotten tile, so readers who report it meanwhile share a read."""
-        key = keys.table_tile(placed.table_id, placed.object)
+        key = keys.table_tile(*placed.place)
         if key not in self._reads:
             if len(self._reads) >= WAITING:
                 raise Unavailable(f"{WAITING} other tiles are being examined; report this one again shortly")

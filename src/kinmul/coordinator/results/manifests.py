@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from kinmul.coordinator.ids import lists_of
 from kinmul.coordinator.results.provenance import provenance
 from kinmul.ledger.records.tables import TableRecord
 from kinmul.protocol import models
@@ -37,17 +38,27 @@ def has_few_ids(table: TableRecord) -> bool:
     return all(len(zlib.decompressobj().decompress(each, FEW_IDS_BYTES)) < FEW_IDS_BYTES for each in sides)
 
 
-def head(job_id: str, table: TableRecord, compact: bool = False) -> bytes:
-    """All fields but those of `tail`. The object is left open."""
+def head(job_id: str, table: TableRecord, compact: bool = False, blocks_follow: bool = False) -> bytes:
+    """All fields but those of `tail`. The object is left open.
+
+    Lists of IDs that lie in blocks are null and named in `in_blocks`, unless the caller lets them follow.
+    """
     packed = table.row_labels, table.column_labels
-    read = {each: msgspec.json.decode(zlib.decompress(each), type=_Labels) for each in set(packed) if each}
+    read = {
+        each: msgspec.json.decode(zlib.decompress(each), type=_Labels)
+        for each in {*packed, table.model_labels}
+        if each
+    }
     rows, columns = (read[each] if each else _Labels() for each in packed)
+    model = read[table.model_labels] if table.model_labels else _Labels()
     ids = {
         "row_samples": rows.samples,
         "row_families": rows.families,
         "column_samples": columns.samples,
         "column_families": columns.families,
     }
+    apart = lists_of(table)
+    ids = {field: raw for field, raw in ids.items() if field not in apart}
     firsts = {field: next(first for first in ids if ids[first] == ids[field]) for field in ids if compact}
     same_as = {field: first for field, first in firsts.items() if field != first and ids[field] != _NULL}
     plan = table.plan
@@ -64,13 +75,15 @@ def head(job_id: str, table: TableRecord, compact: bool = False) -> bytes:
         transposed=table.transposed,
         size_bytes=table.size_bytes,
     )
-    rest = {
+    rest: dict[str, object] = {
         "row_digest": table.row_digest,
         "column_digest": table.column_digest,
-        "provenance": provenance(job_id, table, rows.notes, columns.notes),
+        "provenance": provenance(job_id, table, rows.notes, columns.notes, model.notes),
         "same_as": same_as,
         "ids_omitted": not all(packed),
     }
+    if apart and not blocks_follow:
+        rest |= {**dict.fromkeys(apart), "in_blocks": list(apart)}
     return msgspec.json.encode(outline.model_dump() | ids | dict.fromkeys(same_as) | rest)[:-1]
 
 

@@ -1,7 +1,7 @@
 // The samples on any two principal components. analyses/steps/pca.py says what the tiles hold.
 
 import { count, failure, html, legend, note, svg, ticks } from "./dom.js";
-import { idsOf } from "./kinship.js";
+import { allIds, idsOf } from "./ids.js";
 import { allTiles, eachTile } from "./tiles.js";
 
 const [WIDTH, HEIGHT, LEFT, RIGHT, TOP, BOTTOM] = [520, 400, 56, 10, 8, 38];
@@ -16,6 +16,7 @@ async function read(manifest, signal) {
     found.rows.set(numbers.subarray(summary * width, (summary + own) * width), tile * height * width);
     if (summary) [found.values, found.residuals] = [numbers.slice(0, width), numbers.slice(width, 2 * width)];
   };
+  await allIds(manifest, "row");
   await eachTile(manifest, allTiles(manifest), use, { signal });
   return found;
 }

@@ -2,6 +2,7 @@
 // number: the service writes those files by the client's own code, and the browser holds them against the tiles.
 
 import { text } from "./api.js";
+import { allIds, idsOf } from "./ids.js";
 import { kinshipOf, poorlyCalled, relatedness } from "./kinship.js";
 import { allTiles, eachTile, integers, placesOf, records, shapeOf } from "./tiles.js";
 
@@ -69,21 +70,31 @@ async function sparseMatrix(manifest, options) {
   });
 }
 
-// The FID and IID of each sample. One without an ID goes by its row, and PLINK writes 0 for no family.
-function identities(manifest, side, withFamilies) {
-  const [samples, families] = [manifest[`${side}_samples`], manifest[`${side}_families`]];
-  const length = shapeOf(manifest)[side === "row" ? 0 : 1];
-  return Array.from({ length }, (_, at) => (withFamilies ? `${families?.[at] ?? 0}\t` : "") + (samples?.[at] ?? at));
+// A sample's FID and IID. PLINK writes 0 for no family.
+function identity(manifest, side, at, withFamilies) {
+  const { fid, iid } = idsOf(manifest, side, at);
+  return (withFamilies ? `${fid ?? 0}\t` : "") + iid;
+}
+
+async function idFile(manifest) {
+  await allIds(manifest, "row");
+  return [Array.from({ length: shapeOf(manifest)[0] }, (_, at) => `${identity(manifest, "row", at, true)}\n`).join("")];
+}
+
+async function tableNotes(manifest) {
+  const [row_samples, row_families] = await allIds(manifest, "row");
+  const [column_samples, column_families] = await allIds(manifest, "column");
+  return json({ row_samples, row_families, column_samples, column_families, provenance: manifest.provenance });
 }
 
 async function kin0(manifest, options) {
   const [pairs] = await kinshipOf(manifest, options);
-  const withFamilies = Boolean(manifest.row_families ?? manifest.column_families);
-  const [first, second] = ["row", "column"].map((side) => identities(manifest, side, withFamilies));
+  const withFamilies = Boolean(manifest.row_families ?? manifest.column_families ?? manifest.in_blocks?.some((name) => name.endsWith("families")));
   const who = withFamilies ? "FID1\tIID1\tFID2\tIID2" : "IID1\tIID2";
   return checkedText(manifest, `#${who}\tNSNP\tHETHET\tIBS0\tKINSHIP\tDEGREE\n`, pairs, (pair, line) => {
     const [{ kinship, degree }, printed] = [relatedness(pair), line.split("\t").at(-2)];
-    const fields = [first[pair.row], second[pair.column], pair.nsnp, pair.hethet, pair.ibs0, printed, degree];
+    const names = ["row", "column"].map((side) => identity(manifest, side, pair[side], withFamilies));
+    const fields = [...names, pair.nsnp, pair.hethet, pair.ibs0, printed, degree];
     return line === fields.join("\t") && isRounded(printed, kinship, 6);
   });
 }
@@ -95,22 +106,21 @@ async function kin0Notes(manifest, options) {
 
 // Each file's ending, with the function that makes its parts.
 export function filesOf(manifest) {
-  const { reducer, minimum, provenance, row_samples, row_families, column_samples, column_families } = manifest;
-  if (reducer === "kinship") {
+  const { reducer, minimum, provenance } = manifest;
+  if (reducer === "kinship" || reducer === "pc-relate") {
     return { ".kin0": (options) => kin0(manifest, options), ".kin0.json": (options) => kin0Notes(manifest, options) };
   }
   if (reducer === "table") {
-    const notes = { row_samples, row_families, column_samples, column_families, provenance };
-    return { ".npy": (options) => npy(manifest, options), ".npy.json": () => json(notes) };
+    return { ".npy": (options) => npy(manifest, options), ".npy.json": () => tableNotes(manifest) };
   }
-  if (reducer !== "grm") return {};
+  if (!reducer.endsWith("grm")) return {};
   const whole = {
     ".grm.bin": (options) => triangle(manifest, 0, options),
     ".grm.N.bin": (options) => triangle(manifest, 1, options),
   };
   return {
     ...(minimum === null ? whole : { ".grm.sp": (options) => sparseMatrix(manifest, options) }),
-    ".grm.id": () => [`${identities(manifest, "row", true).join("\n")}\n`],
+    ".grm.id": () => idFile(manifest),
     ".grm.json": () => json({ method: provenance.plan.reducer.method, cutoff: minimum, provenance }),
   };
 }

@@ -10,10 +10,14 @@ const KINDS = {
   grm: "Relationship matrix",
   pca: "Principal components",
   projection: "Projection",
+  ancestry: "Ancestry",
+  regression: "Regression on components",
+  "pc-relate": "Kinship by PC-Relate",
+  "pc-relate-grm": "Matrix by PC-Relate",
 };
 
 const cohorts = (job) => (job.a_name ?? job.a) + (job.a === job.b ? "" : ` × ${job.b_name ?? job.b}`);
-const size = (job) => (job.a === job.b || job.reducer === "projection" ? count(job.shape[0]) : job.shape.map(count).join(" × "));
+const size = (job) => (job.a === job.b || !["table", "above", "kinship"].includes(job.reducer) ? count(job.shape[0]) : job.shape.map(count).join(" × "));
 const took = (job) => duration(Math.max(0, (new Date(job.ended_at) - new Date(job.accepted_at)) / 1000));
 const state = (job) => html("span", { class: `state ${job.state}` }, job.repairing ? "done, mending" : job.state);
 const archiving = (job) => job.state === "done" && job.tiles.archived < job.tiles.total;

@@ -1,8 +1,8 @@
 // A kinship job's pairs: a list that is searched as a whole, and the usual plot of kinship against IBS0 for the closest.
 
 import { count, failure, html, legend, note, svg, table, ticks } from "./dom.js";
-import { idsOf, kinshipOf, poorlyCalled, relatedness } from "./kinship.js";
-import { shapeOf } from "./tiles.js";
+import { idsOf } from "./ids.js";
+import { kinshipOf, poorlyCalled, relatedness } from "./kinship.js";
 
 const DEGREES = {
   duplicate: "duplicate or twin",
@@ -72,7 +72,7 @@ function warning(poor) {
   return poor.length ? html("p", { id: "poorly-called" }, `These samples have too few calls to be judged: ${named.join(", ")}${more}.`) : "";
 }
 
-function figure({ pairs, names }, { minimum }) {
+function figure({ pairs }, { minimum }) {
   const [total, reaching] = [pairs.length, minimum === null ? "" : ` with a kinship of at least ${minimum}`];
   if (!total) return [html("p", {}, `There is no pair${reaching}.`)];
   const part = total > PLOTTED ? ` The plot shows the closest ${count(PLOTTED)}.` : "";
@@ -82,8 +82,7 @@ function figure({ pairs, names }, { minimum }) {
   const rows = html("div", { class: "scrolling", tabindex: 0 }, list(pairs));
   const oninput = ({ target }) => {
     const wanted = target.value.trim().toLowerCase();
-    const [inRow, inColumn] = names.map((side) => side.map((name) => name.toLowerCase().includes(wanted)));
-    rows.replaceChildren(...list(pairs.filter((pair) => inRow[pair.row] || inColumn[pair.column])));
+    rows.replaceChildren(...list(pairs.filter((pair) => samples(pair).some((name) => name.toLowerCase().includes(wanted)))));
   };
   const search = html("input", { type: "search", placeholder: "Find a sample", "aria-label": "Find a sample", oninput });
   return [
@@ -97,17 +96,14 @@ function figure({ pairs, names }, { minimum }) {
 async function closestFirst(job, manifest, signal) {
   if (job.table_bytes > MOST_BYTES) throw new Error("There are too many pairs for a browser to list. Use the command below.");
   const [pairs, calls] = await kinshipOf(manifest, { signal });
-  const names = ["row", "column"].map((side, nth) =>
-    Array.from({ length: shapeOf(manifest)[nth] }, (_, at) => sample(idsOf(manifest, side, at))),
-  );
   for (const pair of pairs) {
     const { kinship, degree } = relatedness(pair);
-    const [first, second] = [names[0][pair.row], names[1][pair.column]];
+    const [first, second] = ["row", "column"].map((side) => sample(idsOf(manifest, side, pair[side])));
     Object.assign(pair, { first, second, kinship: Number.isFinite(kinship) ? kinship : null, degree });
   }
   const rank = (pair) => pair.kinship ?? -Number.MAX_SAFE_INTEGER;
   pairs.sort((a, b) => rank(b) - rank(a) || a.row - b.row || a.column - b.column);
-  return { pairs, names, poor: poorlyCalled(manifest, calls) };
+  return { pairs, poor: poorlyCalled(manifest, calls) };
 }
 
 export async function relatedPairs(job, manifest, signal, place) {

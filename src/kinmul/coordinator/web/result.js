@@ -14,8 +14,12 @@ const HEADINGS = {
   grm: "Relationship matrix",
   pca: "Principal components",
   projection: "Projection",
+  ancestry: "Ancestry",
+  regression: "Regression on components",
+  "pc-relate": "Related pairs, by PC-Relate",
+  "pc-relate-grm": "Relationship matrix, by PC-Relate",
 };
-const FETCHED = { table: ".zarr", above: ".tsv", kinship: ".kin0" }; // what `kinmul fetch` is to write
+const FETCHED = { table: ".zarr", above: ".tsv", kinship: ".kin0", "pc-relate": ".kin0" }; // what `kinmul fetch` is to write
 
 let shown; // the job and state that the section is about
 let reading = new AbortController();
@@ -67,8 +71,9 @@ async function draw(section, job, signal) {
     const methods = html("p", { class: "note", id: "methods" }, manifest.provenance.methods);
     const folded = html("details", {}, html("summary", {}, "For a methods section"), methods);
     section.replaceChildren(heading, picture, downloads(job, manifest), folded);
-    if (job.reducer === "kinship") relatedPairs(job, manifest, signal, picture);
-    else if (manifest.provenance.plan.reducer.components) components(manifest, signal, picture);
+    if (FETCHED[job.reducer] === ".kin0") relatedPairs(job, manifest, signal, picture);
+    else if (job.reducer === "regression") picture.append(note("It is a step of PC-Relate."));
+    else if (!manifest.provenance.plan.products.length) components(manifest, signal, picture);
     else if (manifest.minimum === null) heatMap(job, manifest, signal, picture);
     else picture.append(html("p", {}, `It was made sparse, with the cutoff ${manifest.minimum}.`));
   } catch (error) {

@@ -6,7 +6,7 @@ import { expand } from "./blosc.js";
 
 const AT_ONCE = 32; // tiles
 const SPAN = 2 ** 17; // tile numbers, whose segments one request may list
-const DAMAGED = "The result's sample IDs or tiles arrived damaged. Reload the page, and tell the operator.";
+export const DAMAGED = "The result's sample IDs or tiles arrived damaged. Reload the page, and tell the operator.";
 const MOST_RECORDS = 2e6;
 
 export const shapeOf = ({ shape, transposed }) => (transposed ? shape.toReversed() : shape);
@@ -29,11 +29,13 @@ export const allTiles = (manifest) => tilesIn(manifest, ...shapeOf(manifest).map
 
 // As in client/tiles/manifests.py, since one coordinator has put it together.
 export async function checkedManifest(job) {
-  const manifest = await call(`jobs/${job}/manifest?omit_tiles=true`);
+  const manifest = await call(`jobs/${job}/manifest?omit_tiles=true&omit_id_blocks=true`);
   const { shape, chunk_shape, grid, symmetric, markers, provenance } = manifest;
   const hash = (value) => blake3(new TextEncoder().encode(JSON.stringify(value)).buffer);
   const hasIds = (side) =>
-    !manifest[`${side}_digest`] || hash([manifest[`${side}_samples`], manifest[`${side}_families`]]) === manifest[`${side}_digest`];
+    !manifest[`${side}_digest`] ||
+    manifest.in_blocks?.includes(`${side}_samples`) || // ids.js checks each block
+    hash([manifest[`${side}_samples`], manifest[`${side}_families`]]) === manifest[`${side}_digest`];
   const sound =
     ["row", "column"].every(hasIds) &&
     provenance.inputs.every((input, side) => input.samples === shapeOf(manifest)[side] && input.markers === markers) &&

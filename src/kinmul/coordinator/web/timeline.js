@@ -82,7 +82,7 @@ export function timeline(job, spans) {
     svg("svg", { viewBox: `0 0 ${WIDTH} ${height + AXIS}`, role: "img" }, axis(first, last, height, x), rows),
     legend([
       ["multiply", "multiply"],
-      ["decode", "decode"],
+      spans.some((span) => span.kind === "lead") ? ["lead", "between steps"] : ["decode", "decode"],
       ["check", "check"],
       ["passed", `passed by: others answered first (${count(passed)} products)`],
       ["lost", "lost or failed"],

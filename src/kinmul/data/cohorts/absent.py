@@ -17,13 +17,14 @@ from kinmul.data.cohorts.alignment import Alignment, align_markers, could_be_sam
 from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.source import Source
 from kinmul.data.endings import READERS
-from kinmul.data.labels import ABSENT, Marker, naming, places, recorded_autosomes
+from kinmul.data.labels import ABSENT, Marker, SourceLabels, naming, places, recorded_autosomes
 from kinmul.data.packing import MISSING, ZEROS, count_by_sample, missing_as_zero
 from kinmul.errors import Refused
 
 FEW = 20  # samples. More than these carry nearly every variant that matters to kinship
 _EVIDENCE = 20  # calls or sites, below which a lack of 0/0 may be chance
 _EVIDENCE_OF_ONE = 100  # the same for one sample, which is among many that could be unlucky
+_PREDICTORS = 2048  # of a panel's samples. So many say well enough how often people are 0/0
 _STRAY = 0.05  # 0/0 calls for each 0/1 call. Splitting multi-allelic sites makes a few
 _SOME = "samples_without_ref_calls"  # in a report, if other samples have them
 _FROM_CALLERS = tuple(ending for ending, reader in READERS.items() if reader in ("vcf", "vcz"))
@@ -47,7 +48,7 @@ def settle_calls(source: Source, reading: Reading) -> Source:
     if reading.absent is None:
         who = ""
         if not lacking.all() and source.labels.samples:
-            who = f" for {gaps.sum():,} of its samples, such as {source.labels.samples[gaps.argmax()]}"
+            who = f" for {gaps.sum():,} of its samples, such as {source.labels.samples[int(gaps.argmax())]}"
         raise _ambiguous(f"{source.name} has next to no 0/0 calls{who}", with_gaps=bool(gaps.any()))
     report = {} if lacking.all() else {_SOME: int(gaps.sum())}
     if reading.absent == "missing" or not gaps.any():
@@ -72,28 +73,32 @@ def refuse_stored_gaps(source: Source, missing_calls: int, reading: Reading) -> 
         )
 
 
-def settle_sites(a: Source, b: Source, reading: Reading) -> tuple[Source, Source]:
-    """Before two cohorts are aligned, refuses one that lacks its 0/0 sites, or does as --absent says."""
+def settle_sites(a: Source, b: Source, reading: Reading) -> tuple[Source, Source, Alignment | None]:
+    """Before two cohorts are aligned, refuses one that lacks its 0/0 sites, or does as --absent says.
+
+    Also returns their alignment, if it has found that on the way.
+    """
     doubtful = [side.samples <= FEW or _meaning(side, reading) == "ref" for side in (a, b)]
     if not (any(doubtful) and _names_alleles(a) and _names_alleles(b)):
-        return a, b
+        return a, b, None
     found = align_markers(_markers(a), _markers(b), autosomes=recorded_autosomes(a.steps + b.steps))
     if not found.a_columns:  # aligning refuses that
-        return a, b
+        return a, b, found
     turned = replace(found, a_columns=found.b_columns, b_columns=found.a_columns)
-    return (
-        _settle_side(a, b, found, reading) if doubtful[0] else a,
-        _settle_side(b, a, turned, reading) if doubtful[1] else b,
-    )
+    left = _settle_side(a, b, found, reading) if doubtful[0] else a
+    right = _settle_side(b, a, turned, reading) if doubtful[1] else b
+    return left, right, found if left is a and right is b else None
 
 
 def _settle_side(side: Source, other: Source, found: Alignment, reading: Reading) -> Source:
     meaning = _meaning(side, reading)
-    if meaning == "missing" or not (absent := _absent_markers(side, other)):
+    if meaning == "missing" or len(found.b_columns) == other.markers:
         return side
     # A file in which only some samples lack their 0/0 calls has the sites of the others.
     known = _recorded(side) and _SOME not in side.report
-    if not (known or _lacks_sites(side, other, found, reading)):
+    if not (
+        (known or _lacks_sites(side, other, found, reading)) and (absent := _absent_markers(side, other))
+    ):
         return side
     if meaning is None:
         raise _ambiguous(
@@ -124,6 +129,8 @@ def _lacks_sites(side: Source, other: Source, found: Alignment, reading: Reading
         return side.samples <= FEW or (side.samples <= other.samples and not _recorded(other))
     if side.samples > min(FEW, other.samples) or 4 * without_carrier >= len(own):
         return False
+    if other.samples > _PREDICTORS:
+        other = replace(other, labels=SourceLabels()).take_samples(range(_PREDICTORS))
     theirs = other.count_codes()[found.b_columns]
     # The chance that as many of the other cohort's samples, drawn without replacement, are all 0/0.
     zeros, called = np.where(found.swapped, theirs[:, 2], theirs[:, 0]), theirs[:, :MISSING].sum(axis=1)

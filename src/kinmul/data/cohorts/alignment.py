@@ -3,7 +3,11 @@
 from collections import Counter, defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
+from functools import lru_cache
+from itertools import chain, count
 from typing import Literal
+
+import numpy as np
 
 from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.selection import unusable
@@ -40,8 +44,13 @@ class Alignment:
     b_report: dict[str, int]
 
 
-def match(a: Source, b: Source, *, align: bool, allow_marker_loss: bool = False) -> tuple[Source, Source]:
-    """Returns both with the same columns. Cohorts that differ are aligned if `align`, and else refused."""
+def match(
+    a: Source, b: Source, *, align: bool, allow_marker_loss: bool = False, found: Alignment | None = None
+) -> tuple[Source, Source]:
+    """Returns both with the same columns. Cohorts that differ are aligned if `align`, and else refused.
+
+    `found` is their alignment, if the caller has it already.
+    """
     if a.axes and a.axes == b.axes[::-1]:
         raise Refused(
             "bad-input",
@@ -60,7 +69,7 @@ def match(a: Source, b: Source, *, align: bool, allow_marker_loss: bool = False)
         _refuse_other_orders(a.labels.markers, b.labels.markers, known)
     if not align:
         return a, _in_order(a, b, left, right)
-    found = align_markers(left, right, autosomes=recorded_autosomes(a.steps + b.steps))
+    found = found or align_markers(left, right, autosomes=recorded_autosomes(a.steps + b.steps))
     _refuse_loss(a, b, found, Reading(allow_marker_loss=allow_marker_loss))
     a, b = (
         a.take(found.a_columns).after("align", b.origin, found.a_report),
@@ -73,28 +82,44 @@ def align_markers(
     a: Sequence[Marker], b: Sequence[Marker], *, same_set: bool = False, autosomes: int | None = None
 ) -> Alignment:
     """`same_set` is for lists that must match in full. There a position does for a marker without a name."""
-    at: defaultdict[tuple[str, int | str], tuple[list[int], list[int]]] = defaultdict(lambda: ([], []))
-    for side, of_side in enumerate(places(a, b, autosomes=autosomes)):
-        for column, place in enumerate(of_side):
-            at[place][side].append(column)
-    shared: list[tuple[int, int, Relation]] = []
-    dropped: tuple[Counter[str], Counter[str]] = (Counter(), Counter())
+    firsts: dict[tuple[str, int | str], int] = {}  # a place is numbered by its first marker, of A and then B
+    numbers = map(firsts.setdefault, chain(*places(a, b, autosomes=autosomes)), count())
+    of_a, of_b = np.split(np.fromiter(numbers, np.int64), [len(a)])
+    in_a, in_b = (np.bincount(each, minlength=len(a) + len(b)) for each in (of_a, of_b))
+    dropped = (
+        +Counter(dropped_unshared=int((in_b[of_a] == 0).sum())),
+        +Counter(dropped_unshared=int((in_a[of_b] == 0).sum())),
+    )
+    # Nearly all places have one marker on each side, and those two fit.
+    partners, unsettled = np.full(len(a), -1), in_a * in_b > 0
+    alone = np.flatnonzero((in_a * in_b)[of_b] == 1)
+    pairs = zip(of_b[alone].tolist(), alone.tolist(), strict=True)
+    relations = np.full(len(a), None, object)
+    relations[of_b[alone]] = found = [_relate(a[i], b[j], same_set) for i, j in pairs]
+    fitting = alone[[how not in (None, "ambiguous") for how in found]]
+    partners[of_b[fitting]], unsettled[of_b[fitting]] = fitting, False
+    at: defaultdict[int, tuple[dict[int, Marker], dict[int, Marker]]] = defaultdict(lambda: ({}, {}))
+    for side, (markers, numbered) in enumerate(((a, of_a), (b, of_b))):
+        for column in np.flatnonzero(unsettled[numbered]).tolist():
+            at[numbered[column]][side][column] = markers[column]
     for left, right in at.values():
-        shared += _pair_off({i: a[i] for i in left}, {j: b[j] for j in right}, dropped, same_set)
-    shared.sort()
-    corrected = Counter(relation for _, _, relation in shared if relation != "same")
+        for i, j, how in _pair_off(left, right, dropped, same_set):
+            partners[i], relations[i] = j, how
+    shared = np.flatnonzero(partners >= 0)
+    corrected = Counter(relations[shared].tolist())
+    del corrected["same"]
     return Alignment(
-        [i for i, _, _ in shared],
-        [j for _, j, _ in shared],
-        [relation.endswith("swapped") for _, _, relation in shared],
+        shared.tolist(),
+        partners[shared].tolist(),
+        ((relations[shared] == "swapped") | (relations[shared] == "flipped_and_swapped")).tolist(),
         {"matched": len(shared), **dropped[0]},
-        {"matched": len(shared), **{str(how): count for how, count in corrected.items()}, **dropped[1]},
+        {"matched": len(shared), **corrected, **dropped[1]},
     )
 
 
 def could_be_same(a: Marker, b: Marker) -> bool:
     """Whether two markers at one place may be one variant, perhaps swapped or on the other strand."""
-    return _relate_alleles(a.alleles, b.alleles) is not None
+    return _relate_written(a.counted, a.other, b.counted, b.other) is not None
 
 
 def _pair_off(
@@ -103,16 +128,12 @@ def _pair_off(
     """Pairs the markers at one position that match exactly one of the other cohort. Counts the rest."""
     crowded = max(len(a), len(b)) > _MOST_AT_ONE_POSITION
     fits = [] if crowded else [(i, j, how) for i in a for j in b if (how := _relate(a[i], b[j], same_set))]
-    if len(a) == len(b) == len(fits) == 1 and fits[0][2] != "ambiguous":
-        return fits
     partners = Counter(i for i, _, _ in fits), Counter(j for _, j, _ in fits)
     unique = [fit for fit in fits if partners[0][fit[0]] == partners[1][fit[1]] == 1]
     for side, columns in enumerate((a, b)):
         relations = {fit[side]: fit[2] for fit in unique}
         for column in columns:
-            if not (a and b):
-                dropped[side]["dropped_unshared"] += 1
-            elif column not in relations:
+            if column not in relations:
                 duplicate = crowded or partners[side][column]
                 dropped[side]["dropped_duplicate" if duplicate else "dropped_other_alleles"] += 1
             elif relations[column] == "ambiguous":
@@ -130,7 +151,13 @@ def _relate(a: Marker, b: Marker, same_set: bool) -> Relation | None:
         return "same" if a.name == b.name else None
     if a.name == UNNAMED and not a.position:  # nothing says where it is
         return "ambiguous"
-    return _relate_alleles(a.alleles, b.alleles)
+    return _relate_written(a.counted, a.other, b.counted, b.other)
+
+
+@lru_cache(maxsize=4096)
+def _relate_written(*alleles: str) -> Relation | None:
+    """Of A's counted and other allele, and B's, as their files spell them. Few spellings are in use."""
+    return _relate_alleles(*(Marker(UNNAMED, "", 0, *two).alleles for two in (alleles[:2], alleles[2:])))
 
 
 def _relate_alleles(a: tuple[str, str], b: tuple[str, str]) -> Relation | None:

@@ -157,7 +157,9 @@ def _lines(path: Path) -> Iterator[tuple[list[str], str]]:
             yield fields[:columns], "\t".join(text.split("\t")[:columns])
 
 
-def _sample_lines(listed: NameList, samples: list[str], families: list[str] | None) -> list[list[str]]:
+def _sample_lines(
+    listed: NameList, samples: Sequence[str], families: Sequence[str] | None
+) -> list[list[str]]:
     """VCF and DataFrames allow spaces in IDs. If the cohort has any, only tabs surely divide a line."""
     if not listed.texts:
         return listed.lines

@@ -8,10 +8,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.arithmetic.kernel import Packed
-from kinmul.data.chunks import CHUNK_BYTES, MAX_MARKERS, chunk_rows, row_bytes
+from kinmul.data.chunks import CHUNK_BYTES, MAX_MARKERS, chunk_rows, cohort_digest, digest, row_bytes
 from kinmul.data.cohorts.reading import Missing
 from kinmul.data.labels import SourceLabels, Step
-from kinmul.data.packing import MISSING, count_by_marker, count_missing, take_markers, unpack
+from kinmul.data.packing import MISSING, count_by_marker, count_missing, unpack
+from kinmul.data.taking import MarkerTaker
 from kinmul.data.tallies import RowTallier, Weights
 from kinmul.data.threads import in_order, threads_for
 from kinmul.errors import Refused
@@ -74,12 +75,19 @@ class Source:
         threads = threads_for(2 * CHUNK_BYTES + 100 * self.markers)  # with the counts of each marker
         return in_order(lambda span: work(self.read(*span), self.markers), spans, threads)
 
+    def digest(self) -> str:
+        """The content hash that an upload of it would have."""
+        digests = in_order(
+            lambda span: digest(self.packed(*span).tobytes()), self.spans(), threads_for(2 * CHUNK_BYTES)
+        )
+        return cohort_digest(self.samples, self.markers, list(digests))
+
     def take(self, columns: Sequence[int], swapped: Sequence[bool] = ()) -> Self:
-        """Selects these markers, or ZEROS, in this order. The `swapped` ones count their other allele."""
-        order, turned = np.array(columns), np.flatnonzero(swapped)
+        """Selects these markers in this order, as a `MarkerTaker` does."""
+        taker = MarkerTaker(self.markers, np.array(columns, np.int64), np.flatnonzero(swapped))
 
         def read(lo: int, hi: int) -> Packed:
-            return take_markers(self.read(lo, hi), self.markers, order, turned)
+            return taker(self.read(lo, hi))
 
         markers = self.labels.markers and [self.labels.markers[column] for column in columns]
         return replace(self, markers=len(columns), read=read, labels=replace(self.labels, markers=markers))

@@ -52,9 +52,9 @@ class View(Source):
 
     def take(self, columns: Sequence[int], swapped: Sequence[bool] = ()) -> Self:
         order = np.array(columns, np.int64)
-        turned = np.where(order == ZEROS, 0, self.swapped[order])
+        turned = np.where(order < 0, 0, self.swapped[order.clip(0)])
         turned[np.flatnonzero(swapped)] ^= 1
-        chosen = np.where(order == ZEROS, ZEROS, self.columns[order])
+        chosen = np.where(order < 0, order, self.columns[order.clip(0)])
         return replace(super().take(columns), columns=chosen, swapped=turned)
 
     def take_samples(self, rows: Sequence[int]) -> Self:

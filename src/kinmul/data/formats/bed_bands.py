@@ -25,7 +25,8 @@ from kinmul.data.rows import transposed
 from kinmul.data.rows.transposed import Transposed
 from kinmul.data.threads import in_order, reserve, threads_for
 
-BAND_BYTES = 64 << 20
+BAND_BYTES, LARGEST_BAND_BYTES = 64 << 20, 512 << 20
+MOST_BANDS = 128  # of files beyond 8 GiB, whose scratch file would be far harder to spare than that memory
 LEAST_READ_BYTES = 512  # with less, the system calls cost more than a scratch file does
 SLOWEST_READ_S = 20e-6  # a read from the system's cache takes 1 µs, and one from a disk at least 50
 _KEPT_BANDS = 3  # the chunks that are under way lie in two, and one is read ahead
@@ -37,7 +38,11 @@ def suits(paths: Sequence[Path], samples: int) -> bool:
     if not (library.usable() and all(path.suffix == ".bed" for path in paths)):
         return False
     size = sum(path.stat().st_size for path in paths)
-    return transposed.HELD_BYTES < size <= row_bytes(samples) * (BAND_BYTES // LEAST_READ_BYTES)
+    return transposed.HELD_BYTES < size <= row_bytes(samples) * (_band_bytes(size) // LEAST_READ_BYTES)
+
+
+def _band_bytes(size: int) -> int:
+    return max(BAND_BYTES, min(size // MOST_BANDS, LARGEST_BAND_BYTES))
 
 
 def rows_of(paths: Sequence[Path], slabs: Iterable[Slab], samples: int) -> "Bands | Transposed":
@@ -58,7 +63,8 @@ class Bands:
         self._offsets = np.concatenate([offsets for _, offsets in places])
         self.samples, self.markers, self._versions = samples, len(self._paths), versions
         step = max(4, chunk_rows(self.markers))
-        self._height = step * max(1, BAND_BYTES // (step * row_bytes(self.markers)))
+        width = row_bytes(self.markers)
+        self._height = step * max(1, _band_bytes(samples * width) // (step * width))
         self._bands: dict[int, Future[Packed]] = {}
         self._spare: list[memoryview] = []
         self._lock = threading.Lock()

@@ -1,5 +1,7 @@
-/* Packs, counts and transposes two-bit codes. The twins are in packing.py, calls.py and formats/. */
+/* Packs, counts and transposes two-bit codes. The twins are in packing.py, taking.py, calls.py and formats/. */
 #include <errno.h>
+#include <fcntl.h>
+#include <stdlib.h>
 #include <unistd.h>
 
 #include "codes.h"
@@ -57,6 +59,51 @@ VECTORISED int transpose(const u8 *in, i64 in_step, i64 rows, i64 columns, u8 *o
         }
     return 0;
 }
+
+#if defined(__x86_64__)
+/* Some codes of one word of a row, and the marker from which on they stand in the result. */
+struct run {
+    uint64_t mask;
+    uint32_t word, place;
+};
+
+int extracts_bits(void) { return __builtin_cpu_supports("bmi2") && __builtin_cpu_supports("avx2"); }
+
+/* taking.py makes the runs and the changes. Each row passes through whole words, so that none is overrun. */
+__attribute__((target("bmi2,avx2"))) int take_codes(const u8 *in, i64 in_step, i64 in_bytes,
+                                                    const struct run *runs, i64 count, const uint64_t *changes,
+                                                    i64 padded, u8 *out, i64 out_step, i64 rows, i64 out_bytes) {
+    enum { ROWS = 4 }; /* that share each reading of the runs */
+    i64 words = padded / 8, apart = (words + in_bytes / 8 + 1) | 8;
+    uint64_t *taken = calloc(ROWS * apart, 8), *given = taken + words;
+    const uint64_t *kept = changes, *set = kept + words, *swapped = set + words;
+    if (!taken) return 1;
+    for (i64 top = 0, height; (height = least(ROWS, rows - top)) > 0; top += ROWS) {
+        uint64_t sums[ROWS] = {0};
+        for (i64 row = 0; row < height; row++) memcpy(given + row * apart, in + (top + row) * in_step, in_bytes);
+        for (i64 at = 0; at < count; at++) {
+            struct run run = runs[at];
+            uint64_t shift = 2 * (run.place % 32), *from = given + run.word, *to = taken + run.place / 32;
+#pragma GCC unroll 4
+            for (int row = 0; row < ROWS; row++)
+                to[row * apart] = sums[row] = __builtin_ia32_bzhi_di(sums[row], shift) |
+                                              __builtin_ia32_pext_di(from[row * apart], run.mask) << shift;
+        }
+        for (i64 row = 0; row < height; row++) {
+            uint64_t *own = taken + row * apart;
+            for (i64 at = 0; at < words; at++) {
+                uint64_t codes = (own[at] & kept[at]) | set[at];
+                own[at] = codes ^ (~codes & swapped[at]) << 1;
+            }
+            memcpy(out + (top + row) * out_step, own, out_bytes);
+        }
+    }
+    free(taken);
+    return 0;
+}
+#else
+int extracts_bits(void) { return 0; }
+#endif
 
 /* Adds the three counts of `count_in_rows` for up to 21 times three vectors, whose sums fit their bytes. */
 INLINE void count_threes(const u8 *in, i64 bytes, i64 found[3]) {
@@ -165,5 +212,31 @@ int read_rows(i64 file, const i64 *offsets, i64 rows, i64 bytes, u8 *out, i64 st
             if (count > 0) done += count;
             else if (!count || errno != EINTR) return count ? errno : -1;
         }
+    return 0;
+}
+
+/* Reads the same bytes of every row of many files, whose paths follow each other. The caller tests the result,
+   so whatever cannot be read simply becomes zeros. */
+int read_columns(const char *paths, const i64 *heights, i64 files, i64 width, i64 first, i64 bytes, u8 *out,
+                 i64 step) {
+    for (i64 each = 0; each < files; out += heights[each++] * step, paths += strlen(paths) + 1) {
+        int file = open(paths, O_RDONLY | O_CLOEXEC);
+        for (i64 row = 0; row < heights[each]; row++)
+            if (pread(file, out + row * step, bytes, row * width + first) != bytes)
+                memset(out + row * step, 0, bytes);
+        if (file >= 0) close(file);
+    }
+    return 0;
+}
+
+/* Σ weight · word of each row, in words of 32 bits, of which zeros fill up the last. */
+VECTORISED int weigh_words(const u8 *in, i64 step, i64 rows, i64 bytes, const uint64_t *weights, uint64_t *out) {
+    for (i64 row = 0; row < rows; row++, in += step) {
+        uint32_t word = 0;
+        memcpy(&word, in + bytes / 4 * 4, bytes % 4);
+        uint64_t sum = word * weights[bytes / 4];
+        for (i64 at = 0; at < bytes / 4; at++) memcpy(&word, in + 4 * at, 4), sum += word * weights[at];
+        out[row] = sum;
+    }
     return 0;
 }

@@ -48,6 +48,12 @@ RESULT_IS_SHARED = f"""EXISTS (
     OFFSET 0)"""
 
 
+def versions_of(cohort: str) -> str:
+    """An array of this ID, and those of the cohort's other versions."""
+    return f"""array_append(ARRAY(SELECT id FROM cohorts
+        WHERE lineage = (SELECT lineage FROM cohorts WHERE id = {cohort})), {cohort})"""
+
+
 def shared_with(subject: str) -> str:
     """A column that lists the recipients. It is empty for everybody but the owner."""
     return f"""ARRAY(
@@ -118,11 +124,12 @@ SELECT {_KNOWN} AS known, {_WITHHELD} AS withheld FROM {_OWNED}
 """
 
 _LOG_ENDED = f"{LOG} SELECT %(user)s, 'unshare', subject, owner, recipient FROM ended"
+# IS TRUE makes PostgreSQL find the shares by their subjects, and not among all of the recipient's.
 _UNSHARE = f"""
 {IN_TURN}
 WITH {FRESH}, ended AS (
-    DELETE FROM shares WHERE subject = %(id)s AND recipient = %(recipient)s AND owner = %(user)s
-        AND {IS_FRESH}
+    DELETE FROM shares WHERE subject = ANY ({versions_of("%(id)s")})
+        AND (recipient = %(recipient)s AND owner = %(user)s) IS TRUE AND {IS_FRESH}
     RETURNING *
 ) {_LOG_ENDED};
 SELECT 1 FROM {_OWNED}
@@ -183,6 +190,12 @@ class Sharing:
 
     def __init__(self, database: Database) -> None:
         self._database = database
+
+    async def knows(self, user: str, recipient: str) -> bool:
+        """Whether that is a user, or one of this user's groups."""
+        return bool(
+            await self._database.run(f"SELECT 1 WHERE {_KNOWN}", {"user": user, "recipient": recipient})
+        )
 
     async def share(self, user: str, subject: str, recipient: str, key: str | None = None) -> bool:
         """False if the user owns no such cohort or job."""

@@ -192,12 +192,12 @@ WITH locked AS (
 )
 UPDATE jobs SET attempt = '_' || left(gen_random_uuid()::text, 8), epoch = epoch + 1, restarted_at = now(),
     table_bytes = 0, committed_bytes = 0, unarchived_bytes = 0, no_room = NULL,
-    tiles_committed = 0, tiles_decoded = 0, tiles_repeated = 0, tiles_unarchived = 0
+    tiles_committed = 0, tiles_decoded = 0, tiles_repeated = 0, tiles_unarchived = 0, tiles_adopted = 0
 WHERE id = ANY (ARRAY(SELECT id FROM locked));
 """
 
 # A stopped job whose user's quota has filled meanwhile goes on with the budget that it has, and asks again.
-# A repair gets the plan with its own cohorts' IDs. `progress` may have a NUL, so it is read as text.
+# A repair gets the plan with its own cohorts' facts. `progress` may have a NUL, so it is read as text.
 _TAKE = f"""
 WITH chosen AS (
     SELECT found.id, more FROM json_to_recordset(%(chosen)s::json)
@@ -222,11 +222,14 @@ RETURNING id AS job_id, attempt, user_name AS user, epoch, rank, forecast_s, own
     coalesce(CASE WHEN attempt <> '' THEN substring(progress::text, '"stripes_done":([0-9]+)')::int END, 0)
         AS stripes_shown,
     CASE epoch WHEN 1 THEN 0 ELSE greatest(0, {seconds("clock_timestamp() - started_at")}) END AS running_s,
-    jsonb_set(jsonb_set(plan::jsonb, '{{a,id}}', coalesce(to_jsonb(repair_a), plan::jsonb #> '{{a,id}}')),
-        '{{b,id}}', coalesce(to_jsonb(repair_b), plan::jsonb #> '{{b,id}}'))
+    plan::jsonb || coalesce((SELECT jsonb_build_object('a', facts) FROM cohorts WHERE id = repair_a), '{{}}')
+        || coalesce((SELECT jsonb_build_object('b', facts) FROM cohorts WHERE id = repair_b), '{{}}')
         || CASE WHEN rounded_twice
             THEN jsonb_build_object('reducer', (plan::jsonb -> 'reducer') || '{{"rounded_twice": true}}')
-            ELSE '{{}}' END AS plan
+            ELSE '{{}}' END
+        || coalesce((SELECT jsonb_build_object('b', own.facts, 'model', model.facts)
+            FROM cohorts own, cohorts model
+            WHERE plan -> 'model' IS NOT NULL AND own.id = repair_a AND model.id = repair_b), '{{}}') AS plan
 """
 
 

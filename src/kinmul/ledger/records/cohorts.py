@@ -9,7 +9,14 @@ from kinmul.config import PolicySettings
 from kinmul.data.endings import named_like_files
 from kinmul.errors import Refused
 from kinmul.ledger.access.audit import LOG, log_read
-from kinmul.ledger.access.sharing import is_shared, newest_shared, record_names, shared_with
+from kinmul.ledger.access.sharing import (
+    IN_TURN,
+    is_shared,
+    newest_shared,
+    record_names,
+    shared_with,
+    versions_of,
+)
 from kinmul.ledger.database import PLAN_AFRESH, Database, as_json
 from kinmul.ledger.records.limits import ONE_AT_A_TIME, WITHIN_QUOTA, over_quota
 from kinmul.ledger.records.room import CAPACITY, FREE, RESERVING, UPLOAD_FITS, store_full
@@ -31,14 +38,16 @@ class PackedLabels(msgspec.Struct, frozen=True):
 
 class UploadRecord(msgspec.Struct, frozen=True):
     id: str
-    state: Literal["staging", "ready"]
+    state: Literal["staging", "ready", "deleted", "inherited"]
     samples: int
     markers: int
     parent: str | None = None
     borrowed_from: str | None = None
+    choice: str | None = None  # if it is a view
     fresh: bool = False  # made by this very call
     namings_seen: int = 0  # how often the user had given a name when it first began
     namings: int = 0  # and by now
+    base: CohortFacts | None = None  # that it is appended to. Its `samples` then begin with that one's seam
 
 
 class CohortRecord(msgspec.Struct, frozen=True):
@@ -54,6 +63,7 @@ class CohortRecord(msgspec.Struct, frozen=True):
     shared_with: list[str]
     parent: str | None  # the cohort that it was derived from
     borrowed_from: str | None  # another user's that it descends from
+    batch_digest: str | None = None
 
 
 def readable_by(user: str) -> str:
@@ -62,9 +72,10 @@ def readable_by(user: str) -> str:
 
 
 _RECORD = f"""facts, user_name AS user, name, shared, size_bytes, label_digests, touched_at AS created_at,
-    revision, source, parent, borrowed_from, {shared_with("id")}"""
+    revision, source, parent, borrowed_from, batch_digest, {shared_with("id")}"""
 _NAMINGS = "(SELECT namings FROM users WHERE name = %(user)s)"
-_UPLOAD = f"id, state, samples, markers, parent, borrowed_from, namings_seen, {_NAMINGS} AS namings"
+_UPLOAD = f"""id, state, samples - shared_samples AS samples, markers, parent, borrowed_from, namings_seen,
+    choice, {_NAMINGS} AS namings, (SELECT facts FROM cohorts b WHERE b.id = cohorts.base) AS base"""
 # What was derived from another user's cohort is hidden from the moment that the original is.
 _NOT_WITHDRAWN = f"""(borrowed_from IS NULL OR EXISTS (
     SELECT FROM cohorts original WHERE original.id = cohorts.borrowed_from AND {readable_by("%(user)s")}
@@ -76,15 +87,22 @@ ROOM_LEFT = f"{CAPACITY} AS capacity, {FREE} AS free"
 
 # The server draws the ID, so that a late copy of this call cannot bring back one that has been deleted.
 _NEW_ID = "'c-' || left(encode(sha256(uuid_send(gen_random_uuid())), 'hex'), 20)"
+# A batch whose cohort has been deleted and forgotten must not pass for an ordinary upload.
+_HAS_LOST_BASE = (
+    "(base IS NOT NULL AND NOT EXISTS (SELECT FROM cohorts b WHERE b.id = cohorts.base OFFSET 0))"
+)
 _BEGIN = f"""
 {ONE_AT_A_TIME}
 {RESERVING}
+UPDATE cohorts SET state = CASE state WHEN 'staging' THEN 'deleted' ELSE state END, key = NULL
+WHERE user_name = %(user)s AND key = %(key)s AND CASE state
+    WHEN 'staging' THEN {_HAS_LOST_BASE} WHEN 'ready' THEN false ELSE has_heir(id, lineage) IS NOT true END;
 UPDATE cohorts SET touched_at = now() WHERE user_name = %(user)s AND key = %(key)s AND state = 'staging';
 WITH made AS (
     INSERT INTO cohorts (id, user_name, key, samples, markers, size_bytes, parent, borrowed_from,
-        namings_seen)
+        namings_seen, base, choice)
     SELECT {_NEW_ID}, %(user)s, %(key)s, %(samples)s, %(markers)s, %(size)s, %(parent)s, %(borrowed_from)s,
-        {_NAMINGS}
+        {_NAMINGS}, %(base)s, %(choice)s
     WHERE {_OPEN} < {OPEN_UPLOADS} AND {WITHIN_QUOTA} AND {UPLOAD_FITS} ON CONFLICT DO NOTHING
     RETURNING {_UPLOAD}
 )
@@ -142,10 +160,65 @@ _COMPLETED = """state = 'ready', name = %(name)s, shared = %(shared)s, facts = %
         %(source)s),
     label_digests = %(digests)s, sample_labels = %(samples)s, marker_labels = %(markers)s,
     size_bytes = size_bytes + %(size)s, touched_at = clock_timestamp()"""
-_IN_TIME = f"state = 'staging' AND NOT {_given_since('%(namings)s')} AND {WITHIN_QUOTA}"
+_IN_TIME = f"state = 'staging' AND base IS NULL AND NOT {_given_since('%(namings)s')} AND {WITHIN_QUOTA}"
 _COMPLETE = f"""
 {_naming(_IN_TIME, _COMPLETED)}
 INSERT INTO tombstones SELECT 'staging/' || id FROM changed ON CONFLICT DO NOTHING;
+DELETE FROM upload_chunks WHERE upload_id = %(id)s AND NOT {IS_STAGING};
+SELECT {_RECORD} FROM cohorts WHERE {OWN} AND state = 'ready'
+"""
+
+
+def _ready_versions(cohort: str) -> str:
+    """A query for the versions of one of the user's cohorts. Each is based on all that have fewer samples."""
+    return f"""SELECT id, name, samples FROM (
+            SELECT * FROM cohorts WHERE id = ANY ({versions_of(cohort)}) OFFSET 0) AS versions
+        WHERE state = 'ready' AND user_name = %(user)s"""
+
+
+def _newest(cohort: str) -> str:
+    return f"(SELECT id FROM ({_ready_versions(cohort)}) AS ready ORDER BY samples DESC LIMIT 1)"
+
+
+# An upload whose base is no longer the newest version is dropped. Whoever deletes the base waits for its row,
+# so the collector sees the new version before the base's end. Shares pass on, so it takes turns with those.
+_OF_BASE = "FROM cohorts b WHERE b.id = %(base)s"
+_APPENDED = f"""state = 'ready', facts = %(facts)s, batch_digest = %(batch)s,
+    (shared, source, lineage, first_chunk) = (
+        SELECT b.shared, b.source, coalesce(b.lineage, b.id), coalesce(%(first_chunk)s, b.first_chunk)
+        {_OF_BASE}),
+    samples = %(total)s, shared_samples = %(total)s - samples,
+    label_digests = %(digests)s, sample_labels = %(samples)s, marker_labels = %(markers)s,
+    chunk_bytes = size_bytes - id_bytes,
+    size_bytes = size_bytes + %(size)s, touched_at = clock_timestamp()"""
+# By this very transaction, so that a late copy of the call moves no name.
+_JUST_GROWN = f"""EXISTS (
+    SELECT FROM cohorts WHERE {OWN} AND state = 'ready' AND xmin = pg_current_xact_id()::xid)"""
+_APPEND = f"""
+{IN_TURN}
+{ONE_AT_A_TIME}
+SELECT FROM cohorts WHERE id IN (%(id)s, %(base)s) ORDER BY id FOR NO KEY UPDATE;
+UPDATE cohorts SET state = 'deleted', key = NULL
+WHERE {OWN} AND state = 'staging' AND base IS DISTINCT FROM {_newest("%(base)s")};
+WITH grown AS (
+    UPDATE cohorts SET {_APPENDED} WHERE {OWN} AND state = 'staging' AND base = %(base)s AND {WITHIN_QUOTA}
+    RETURNING id, shared, touched_at
+), passed_on AS (
+    INSERT INTO shares SELECT id, recipient, owner, kind, touched_at FROM grown, shares
+    WHERE subject = %(base)s RETURNING recipient
+), named AS (
+    UPDATE users SET namings = namings + 1 WHERE name = %(user)s AND EXISTS (TABLE grown)
+) {LOG} SELECT %(user)s, action, %(id)s, %(user)s, detail FROM (
+    SELECT 'upload', NULL FROM grown UNION ALL SELECT 'share', '*' FROM grown WHERE shared
+    UNION ALL SELECT 'share', recipient FROM passed_on) AS entries (action, detail);
+WITH former AS (
+    UPDATE cohorts b SET lineage = coalesce(b.lineage, b.id), name = NULL, revision = b.revision + 1,
+        lost_name = b.lost_name OR b.name IS NOT NULL, namings_seen = {_NAMINGS},
+        key = CASE WHEN b.parent IS NULL THEN b.key END
+    FROM (SELECT name {_OF_BASE}) AS before WHERE b.id = %(base)s AND {_JUST_GROWN} RETURNING before.name
+), used AS (
+    UPDATE used_names SET naming = {_NAMINGS} WHERE user_name = %(user)s AND name = (TABLE former)
+) UPDATE cohorts SET name = former.name, namings_seen = {_NAMINGS} FROM former WHERE id = %(id)s;
 DELETE FROM upload_chunks WHERE upload_id = %(id)s AND NOT {IS_STAGING};
 SELECT {_RECORD} FROM cohorts WHERE {OWN} AND state = 'ready'
 """
@@ -157,8 +230,16 @@ _CHANGED = """name = coalesce(%(name)s, name), shared = coalesce(%(shared)s, sha
 # revision voids every copy of it, and a caller who still waits asks again.
 _VOID_IF_LATE = f"""UPDATE cohorts SET revision = revision + 1, namings_seen = {_NAMINGS}
     WHERE {OWN} AND state = 'ready' AND revision = %(revision)s AND {_given_since("namings_seen")};"""
+_AT_REVISION = "state = 'ready' AND revision = coalesce(%(revision)s, revision)"
+_CLOSE_OTHER_VERSIONS = f"""WITH closed AS (
+    UPDATE cohorts SET shared = false, revision = revision + 1
+    WHERE NOT %(shared)s AND id = ANY (array_remove({versions_of("%(id)s")}, %(id)s))
+        AND (shared AND state = 'ready') IS TRUE
+        AND EXISTS (SELECT FROM cohorts WHERE {OWN} AND {_AT_REVISION})
+    RETURNING id
+) {LOG} SELECT %(user)s, 'unshare', id, %(user)s, '*' FROM closed;"""
 _CHANGE = f"""
-{_naming("state = 'ready' AND revision = coalesce(%(revision)s, revision)", _CHANGED, _VOID_IF_LATE)},
+{_naming(_AT_REVISION, _CHANGED, _VOID_IF_LATE + _CLOSE_OTHER_VERSIONS)},
 received AS ({record_names("subject = %(id)s", "changed")})
 SELECT {_RECORD} FROM changed
 """
@@ -166,16 +247,30 @@ SELECT {_RECORD} FROM changed
 # Filtering leaves copies that nobody has ever named, and whoever deletes a cohort means those too. Naming and
 # completing take the user's lock as well, so none of them gets a name between being listed and being deleted.
 # They are locked in the order of their IDs, as when a job is accepted. `garbage` deletes what other users
-# have derived.
+# have derived. A version without a name stands for the newest, which may just have taken the name from it.
+# An append keeps its key, since a later version may still have its batch.
 _DELETE = f"""
 {ONE_AT_A_TIME}
-WITH RECURSIVE family AS (
+WITH RECURSIVE versions AS ({_ready_versions("%(id)s")} AND %(all_versions)s
+), latest AS (
+    SELECT other.* FROM versions given, versions other
+    WHERE given.id = %(id)s AND (other.id = given.id OR given.name IS NULL)
+    ORDER BY other.samples DESC LIMIT 1
+), family AS (
     SELECT id FROM cohorts WHERE {OWN} AND (state = 'staging' OR (state = 'ready' AND NOT %(unfinished)s))
+    UNION SELECT v.id FROM versions v, latest
+    WHERE v.id = latest.id OR v.name IS NULL
+        AND (v.samples < latest.samples
+            OR v.samples > (SELECT max(samples) FROM versions WHERE name IS NOT NULL))
     UNION SELECT child.id FROM family JOIN cohorts child ON child.parent = family.id
     WHERE child.user_name = %(user)s AND child.name IS NULL AND NOT child.lost_name
         AND child.state IN ('staging', 'ready')
+), batches AS (
+    UPDATE cohorts SET state = 'deleted', key = NULL
+    WHERE base = ANY (ARRAY(SELECT id FROM family)) AND state = 'staging'
 ), deleted AS (
-    UPDATE cohorts SET state = 'deleted', key = NULL WHERE id = ANY (ARRAY(
+    UPDATE cohorts SET state = 'deleted', key = CASE WHEN batch_digest IS NOT NULL THEN key END
+    WHERE id = ANY (ARRAY(
         SELECT id FROM cohorts WHERE id = ANY (ARRAY(SELECT id FROM family)) AND state IN ('staging', 'ready')
         ORDER BY id FOR NO KEY UPDATE))
     RETURNING id, user_name
@@ -196,12 +291,24 @@ ORDER BY found.user = %(user)s DESC, created_at
 """
 
 
+_FILTERED_EARLIER = """
+SELECT old.facts, later.samples = whole.samples AS has_all
+FROM cohorts later JOIN cohorts whole ON whole.id = later.parent,
+    json_array_elements(whole.facts -> 'earlier') AS version, LATERAL (
+        SELECT * FROM cohorts WHERE parent = version ->> 0 AND state IN ('staging', 'ready') OFFSET 0) AS old
+WHERE later.id = %(id)s AND old.state = 'ready' AND old.user_name = %(user)s
+    AND old.markers = later.markers AND old.samples < later.samples
+ORDER BY old.samples DESC LIMIT 3
+"""
+
 _DUE = """
 UPDATE cohorts SET checked_at = now() WHERE id = ANY (ARRAY(
     SELECT id FROM cohorts
     WHERE state = 'ready' AND facts IS NOT NULL AND checked_at < now() - make_interval(secs => %(age_s)s)
     ORDER BY checked_at LIMIT 1 FOR NO KEY UPDATE SKIP LOCKED))
-RETURNING facts
+RETURNING facts, coalesce((
+    SELECT max(samples) FROM (SELECT * FROM cohorts v WHERE v.lineage = cohorts.lineage OFFSET 0) AS other
+    WHERE state = 'ready' AND samples < cohorts.samples HAVING count(damage) = 0), 0) AS sound_samples
 """
 _SCRUBBED = """
 UPDATE cohorts SET damage = %(damage)s, checked_at = now() WHERE id = %(id)s AND state = 'ready' RETURNING 1
@@ -240,16 +347,31 @@ class Cohorts:
         self._room = room
 
     async def begin(
-        self, user: str, key: str, samples: int, markers: int, size: int, parent: CohortRecord | None = None
+        self,
+        user: str,
+        key: str,
+        samples: int,
+        markers: int,
+        size: int,
+        parent: CohortRecord | None = None,
+        base: str | None = None,
+        choice: str | None = None,
     ) -> UploadRecord:
         """The user's upload with this key, which is made if there is none."""
         quota = self._policy.quota_bytes
         values = {"user": user, "key": key, "samples": samples, "markers": markers, "size": size}
-        values |= {"quota": quota, "room": self._room, "parent": None, "borrowed_from": None}
+        values |= {"quota": quota, "room": self._room, "parent": None, "borrowed_from": None, "base": base}
+        values["choice"] = choice
         if parent:
             original = parent.borrowed_from if parent.user == user else parent.facts.id
             values |= {"parent": parent.facts.id, "borrowed_from": original}
         for upload in await self._database.read(UploadRecord, _BEGIN, values):
+            if upload.state not in ("staging", "ready"):
+                raise Refused(
+                    "bad-input",
+                    f"the key {key!r} has appended a batch already. That version, {upload.id}, was deleted, "
+                    "but later ones have the batch; to append all the same, give another key",
+                )
             return upload
         sql = f"SELECT stored_bytes(%(user)s) AS stored, {_OPEN} AS open, {ROOM_LEFT}"
         [row] = await self._database.run(f"{sql}, {WITHIN_QUOTA} AS fits", values)
@@ -265,7 +387,8 @@ class Cohorts:
 
     async def touch(self, user: str, upload_id: str) -> UploadRecord | None:
         """The upload, which now counts as alive."""
-        sql = f"{TOUCH} SELECT {_UPLOAD} FROM cohorts WHERE {OWN} AND state IN ('staging', 'ready')"
+        sql = f"""{TOUCH} SELECT {_UPLOAD} FROM cohorts
+            WHERE {OWN} AND state IN ('staging', 'ready') AND NOT {_HAS_LOST_BASE}"""
         return next(iter(await self._database.read(UploadRecord, sql, {"user": user, "id": upload_id})), None)
 
     async def complete(
@@ -284,22 +407,59 @@ class Cohorts:
         None also if the name has been given after the user's first `namings`. The upload then stays open,
         as it does when it is refused because the labels would exceed the quota.
         """
-        values = {
+        named = {"name": name, "shared": shared, "source": source, "namings": namings}
+        return await self._complete(_COMPLETE, user, facts, labels, named | {"first_chunk": first_chunk})
+
+    async def append(
+        self,
+        user: str,
+        base: str,
+        facts: CohortFacts,
+        labels: PackedLabels,
+        batch_digest: str,
+        first_chunk: str | None = None,
+    ) -> CohortRecord | None:
+        """As `complete`, for an upload with a base. The new version takes its name, and has its shares.
+
+        The upload is dropped if the base is no longer the newest version.
+        """
+        values = {"base": base, "total": facts.samples, "batch": batch_digest, "first_chunk": first_chunk}
+        return await self._complete(_APPEND, user, facts, labels, values)
+
+    async def newest_version(self, user: str, cohort_id: str) -> CohortRecord | None:
+        """None unless the cohort is the user's own."""
+        sql = f"SELECT {_RECORD} FROM cohorts WHERE id = {_newest('%(id)s')}"
+        return next(iter(await self._database.read(CohortRecord, sql, {"user": user, "id": cohort_id})), None)
+
+    async def digests(self, ids: list[str]) -> dict[str, str]:
+        """Of some of a cohort's earlier versions, which may have been deleted."""
+        sql = "SELECT id, facts ->> 'digest' AS digest FROM cohorts WHERE id = ANY (%(ids)s::text[])"
+        return {
+            row["id"]: row["digest"] for row in await self._database.run(sql, {"ids": ids}, confirm=False)
+        }
+
+    async def filtered_earlier(self, user: str, cohort_id: str) -> list[tuple[CohortFacts, bool]]:
+        """What this derived cohort may continue: the user's last few from earlier versions of its parent.
+
+        With each comes whether this one has all of its parent's samples.
+        """
+        rows = await self._database.run(_FILTERED_EARLIER, {"user": user, "id": cohort_id}, confirm=False)
+        return [(msgspec.convert(row["facts"], CohortFacts), row["has_all"]) for row in rows]
+
+    async def _complete(
+        self, sql: str, user: str, facts: CohortFacts, labels: PackedLabels, values: dict[str, Any]
+    ) -> CohortRecord | None:
+        values = values | {
             "id": facts.id,
             "user": user,
-            "name": name,
-            "shared": shared,
             "facts": as_json(facts),
-            "first_chunk": first_chunk,
-            "source": source,
-            "namings": namings,
             "digests": as_json(labels.label_digests),
             "samples": labels.sample_labels,
             "markers": labels.marker_labels,
             "size": (size := len(labels.sample_labels) + len(labels.marker_labels)),
             "quota": (quota := self._policy.quota_bytes),
         }
-        for cohort in await self._database.read(CohortRecord, _COMPLETE, values):
+        for cohort in await self._database.read(CohortRecord, sql, values):
             return cohort
         sql = f"SELECT stored_bytes(%(user)s) AS stored WHERE {IS_STAGING} AND NOT {WITHIN_QUOTA}"
         for row in await self._database.run(sql, values):
@@ -343,11 +503,12 @@ class Cohorts:
             ORDER BY created_at DESC"""
         return await self._database.read(CohortRecord, PLAN_AFRESH + sql, {"user": user})
 
-    async def labels(self, user: str, cohort_id: str) -> PackedLabels | None:
+    async def labels(self, user: str, cohort_id: str, *, omit_markers: bool = False) -> PackedLabels | None:
         """The audit log records the read."""
         readable = f"id = %(id)s AND {VISIBLE}"
+        markers = "''::bytea" if omit_markers else "marker_labels"
         sql = f"""WITH logged AS ({log_read("cohorts", readable)})
-            SELECT label_digests, sample_labels, marker_labels FROM cohorts WHERE {readable}"""
+            SELECT label_digests, sample_labels, {markers} AS marker_labels FROM cohorts WHERE {readable}"""
         return next(iter(await self._database.read(PackedLabels, sql, {"user": user, "id": cohort_id})), None)
 
     async def record_read(self, user: str, cohort_id: str) -> bool:
@@ -363,15 +524,23 @@ class Cohorts:
         values = {"user": user, "id": cohort_id, "name": name, "shared": shared, "revision": revision}
         return next(iter(await self._database.read(CohortRecord, _CHANGE, values)), None)
 
-    async def delete(self, user: str, cohort_id: str, *, only_unfinished: bool = False) -> bool:
-        """Hides a cohort or an upload at once. Its chunks go when no job or unarchived table needs them."""
-        values = {"user": user, "id": cohort_id, "unfinished": only_unfinished}
+    async def delete(
+        self, user: str, cohort_id: str, *, only_unfinished: bool = False, all_versions: bool = False
+    ) -> bool:
+        """Hides a cohort or an upload at once. Its chunks go when no job, table or version needs them.
+
+        With `all_versions`, so it does with the cohort's versions that have no other name.
+        """
+        values = {"user": user, "id": cohort_id, "unfinished": only_unfinished, "all_versions": all_versions}
         return bool(await self._database.run(_DELETE, values))
 
-    async def next_to_scrub(self, age_s: float) -> CohortFacts | None:
-        """The cohort that has gone unchecked for longest, if for more than `age_s`. Nobody else gets it."""
+    async def next_to_scrub(self, age_s: float) -> tuple[CohortFacts, int] | None:
+        """The cohort that has gone unchecked for longest, if for more than `age_s`. Nobody else gets it.
+
+        Also how many of its first samples are scrubbed with an earlier version, and were sound there.
+        """
         rows = await self._database.run(_DUE, {"age_s": age_s}, confirm=False)
-        return msgspec.convert(rows[0]["facts"], CohortFacts) if rows else None
+        return (msgspec.convert(rows[0]["facts"], CohortFacts), rows[0]["sound_samples"]) if rows else None
 
     async def scrubbed(self, cohort_id: str, damage: str | None) -> bool:
         """False if the cohort was deleted meanwhile, which explains any damage."""

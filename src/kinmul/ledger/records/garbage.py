@@ -57,7 +57,7 @@ WITH locked AS (
 ), unlabelled AS (
     UPDATE cohorts SET sample_labels = NULL WHERE id = ANY (ARRAY(
         SELECT id FROM cohorts WHERE id = ANY (ARRAY(SELECT unnest(ARRAY[a, b]) FROM changed WHERE deleted))
-            AND CASE WHEN state IN ('deleted', 'collected') AND sample_labels IS NOT NULL
+            AND CASE WHEN state IN ('deleted', 'inherited', 'collected') AND sample_labels IS NOT NULL
                 THEN NOT labels_are_needed(id) END
         FOR NO KEY UPDATE SKIP LOCKED))
 ), untold AS (
@@ -106,12 +106,20 @@ WITH deleted AS (
 ) {LOG} SELECT NULL, 'delete', id, user_name, 'its original is no longer shared' FROM deleted
 """
 
+# Or a later version has. A colleague's job may be accepted on it until `_RETURN_BORROWED` has deleted it.
+_HAS_A_VIEW = """EXISTS (
+    SELECT FROM unnest(ARRAY(SELECT id FROM cohorts WHERE lineage = c.lineage) || c.id) AS version, LATERAL (
+        SELECT facts FROM cohorts WHERE parent = version AND state IN ('staging', 'ready') OFFSET 0) AS child
+    WHERE facts -> 'view' IS NOT NULL)"""
+
 # A cohort's row stays while a job refers to it, because the job's table needs its sample IDs.
 _COLLECT_COHORTS = f"""
 WITH unused AS (
     SELECT id, EXISTS (SELECT FROM jobs WHERE a = c.id OFFSET 0)
         OR EXISTS (SELECT FROM jobs WHERE b = c.id OFFSET 0) AS referred_to
-    FROM cohorts c WHERE state = 'deleted' AND id NOT IN (SELECT id FROM pinned_cohorts)
+    FROM cohorts c
+    WHERE state = 'deleted' AND NOT EXISTS (SELECT FROM pinned_cohorts WHERE id = c.id OFFSET 0)
+        AND NOT {_HAS_A_VIEW}
     ORDER BY touched_at {_BATCH}
 ), kept AS (
     UPDATE cohorts SET state = 'collected', marker_labels = NULL
@@ -121,6 +129,13 @@ WITH unused AS (
 )
 INSERT INTO tombstones SELECT parent || id FROM unused, unnest(ARRAY['cohorts/', 'staging/']) AS parent
 ON CONFLICT (prefix) DO UPDATE SET scans = 0, due_at = now()
+"""
+
+# What later versions need may stay for years, and many statements look at every cohort that is 'deleted'.
+_SET_ASIDE_INHERITED = f"""
+UPDATE cohorts SET state = 'inherited' WHERE id = ANY (ARRAY(
+    SELECT id FROM (SELECT id, lineage FROM cohorts WHERE state = 'deleted' ORDER BY touched_at {_BATCH}) AS c
+    WHERE has_heir(id, lineage)))
 """
 
 # It waits until that would at least halve the rows.
@@ -144,6 +159,7 @@ _COLLECT = ";".join(
         _RETURN_BORROWED,
         FAIL_JOBS_ON_ERASED,
         _COLLECT_COHORTS,
+        _SET_ASIDE_INHERITED,
         SUM_UP_TOTALS,
     ]
 )

@@ -1,7 +1,7 @@
 """Accepting jobs, and what their users may see of them and do to them."""
 
 import secrets
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from datetime import datetime
 from typing import Any
 
@@ -102,6 +102,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     tiles_decoded: int
     tiles_repeated: int
     tiles_unarchived: int
+    tiles_adopted: int = 0
     no_room: str | None  # why the store refuses its tiles
     table_id: str
     computed: bool  # it waits only for the archive
@@ -148,7 +149,7 @@ SELECT j.id, j.user_name AS user, j.key, j.request_hash, j.resolved_hash,
     CASE WHEN t.triangle THEN t.grid_rows::bigint * (t.grid_rows + 1) / 2
         ELSE t.grid_rows::bigint * t.grid_columns END AS tiles_total,
     t.tiles_committed, t.tiles_decoded, t.tiles_repeated, t.tiles_unarchived, t.no_room, j.table_id,
-    j.computed, CASE j.state WHEN 'queued' THEN {BACKLOG_BYTES} ELSE 0 END AS backlog_bytes,
+    t.tiles_adopted, j.computed, CASE j.state WHEN 'queued' THEN {BACKLOG_BYTES} ELSE 0 END AS backlog_bytes,
     {STANDING} AS standing, j.workers,
     coalesce(j.active AND NOT j.computed AND j.{ABANDONED}, false) AS lapsed,
     CASE j.state WHEN 'queued' THEN ((SELECT of_job FROM places) ->> j.id)::int END AS place,
@@ -232,9 +233,10 @@ _WITHDRAW = f"{_LOCK_ATTEMPT} INSERT INTO idempotency_keys SELECT {_ATTEMPT} ON 
 _ACCEPT = f"""
 {_LOCK_ATTEMPT}
 {ONE_AT_A_TIME}
-INSERT INTO jobs ({_REQUEST}, {_HOW}, forecast_s, bearable_losses)
+INSERT INTO jobs ({_REQUEST}, {_HOW}, forecast_s, bearable_losses, protocol)
 SELECT {_REQUESTED}, %(id)s, false, %(plan)s, %(grid_rows)s, %(grid_columns)s, %(triangle)s, %(stripes)s,
-    %(needs)s, %(work)s, %(size_class)s, %(rank)s, %(size)s, 'queued', %(forecast_s)s, %(bearable)s
+    %(needs)s, %(work)s, %(size_class)s, %(rank)s, %(size)s, 'queued', %(forecast_s)s, %(bearable)s,
+    %(protocol)s
 WHERE (SELECT count(*) {_UNFINISHED}) < %(queued)s AND {WITHIN_QUOTA} AND {_COHORTS_HELD}
     AND {TABLE_CAN_FIT} AND NOT EXISTS (SELECT FROM tombstones WHERE prefix = 'tables/' || %(id)s)
     AND NOT {_WITHDRAWN}
@@ -312,6 +314,13 @@ class Jobs:
         [row] = await self._database.run(_PRECEDENTS, values, confirm=False)
         return msgspec.convert(row, Precedents)
 
+    async def first_stored(self, user: str, contents: list[str]) -> list[StoredTable]:
+        """A table of the user's for each of the first few of these contents that have one."""
+        sql = f"""SELECT found.* FROM unnest(%(contents)s::text[]) AS wanted, LATERAL (
+            SELECT j.id, t.content, t.plan, t.table_bytes {_REUSABLE} AND j.content = wanted
+            ORDER BY j.accepted_at DESC LIMIT 1) AS found WHERE content = wanted LIMIT 4"""
+        return await self._database.read(StoredTable, sql, {"user": user, "contents": contents})
+
     async def accept(self, request: JobRequest, work: Work) -> JobRecord:
         """Stores the job with its plan, unless its key has a job already: then that one is returned."""
         plan = work.plan
@@ -326,6 +335,7 @@ class Jobs:
             "size_class": work.size_class,
             "rank": work.rank,
             "forecast_s": work.forecast_s,
+            "protocol": plan.protocol,
             "bearable": work.bearable_losses,
             "size": work.table_bytes,
             "quota": self._policy.quota_bytes,
@@ -397,9 +407,9 @@ class Jobs:
         sql = "SELECT state, sum(jobs)::bigint AS count FROM totals WHERE state IS NOT NULL GROUP BY state"
         return {row["state"]: row["count"] for row in await self._database.run(sql, confirm=False)}
 
-    async def endings(self) -> AsyncIterator[tuple[str, str]]:
+    async def endings(self, begun: Callable[[], None] = lambda: None) -> AsyncIterator[tuple[str, str]]:
         """The ID and state of each job as it ends or is 'archived', until the connection is lost."""
-        async for payload in self._database.listen("ended"):
+        async for payload in self._database.listen("ended", begun):
             job_id, _, state = payload.partition(" ")
             yield job_id, state
 

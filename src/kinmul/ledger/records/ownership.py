@@ -20,6 +20,7 @@ from kinmul.protocol.tiles import VerifiedTile
 GIVE_WAY_S = 3  # after a lease's end, by which an owner that lives has renewed it
 MAX_FAILURES = 3  # of a job's owners, with no tile committed in between
 RETRY_AFTER_S = 1
+TILES_COUNTED_UNDER_LOCK, COUNT_S = 1 << 20, 60.0
 SEGMENTS_PER_CALL = 10_000  # that a new owner reads at a time
 
 
@@ -100,7 +101,7 @@ LOCK_JOB = "SELECT FROM jobs WHERE id = %(id)s FOR NO KEY UPDATE;"  # always bef
 def finish(jobs: str) -> str:
     """A statement that makes those jobs done whose tiles are all in the store.
 
-    While the store takes tiles, it is enough that they are on two machines.
+    While the store takes tiles, it is enough that they are in two racks.
     """
     return f"""
         UPDATE jobs SET state = 'done', repairing = false, computed = false,
@@ -113,6 +114,9 @@ def finish(jobs: str) -> str:
 
 
 _SAME_TILE = "job_id = %(id)s AND tile = given.tile OFFSET 0"  # looked up, so that no other tile is read
+_IN_TWO_RACKS = """(
+    SELECT count(DISTINCT machine) > 1 AND count(DISTINCT coalesce(nullif(rack, ''), machine)) > 1
+    FROM members WHERE name = ANY (holders))"""
 
 # `new` has the segments that are not good yet. One that was computed before must have the same entries again.
 # One whose tiles are all empty has no bytes, and so nothing to archive or to scrub. Only an answer of unknown
@@ -145,12 +149,11 @@ WITH new AS (
     FROM sound
     ON CONFLICT (job_id, tile) DO UPDATE SET good = true, digest = excluded.digest,
         size_bytes = excluded.size_bytes, entries_hash = excluded.entries_hash,
-        checked_at = excluded.checked_at, index = excluded.index, pack = NULL, start = 0
+        checked_at = excluded.checked_at, index = excluded.index, pack = NULL, start = 0, source = NULL
 ), held AS (
     INSERT INTO unarchived_segments
     SELECT %(id)s, tile, %(epoch)s, digest, size, holders,
-        %(wait_for_archive)s OR (SELECT count(DISTINCT machine) FROM members WHERE name = ANY (holders)) < 2,
-        again, tiles
+        %(wait_for_archive)s OR NOT {_IN_TWO_RACKS}, again, tiles
     FROM sound WHERE size > 0
     ON CONFLICT (job_id, tile) DO UPDATE SET epoch = excluded.epoch, digest = excluded.digest,
         size_bytes = excluded.size_bytes, holders = excluded.holders, awaited = excluded.awaited, again = true
@@ -200,12 +203,17 @@ ON CONFLICT (job_id, epoch, first_row) DO UPDATE SET row_count = excluded.row_co
 """
 
 # The counter would do, if no two segments could have the same tile.
+_GOOD = "FROM segments WHERE job_id = id AND good"
+_HAS_EVERY_TILE = f"""{GRID_SIZE} = (
+    SELECT count(DISTINCT tile) FROM (SELECT unnest(tile || following) AS tile {_GOOD}) AS named
+    WHERE {_IN_GRID})"""
+# That takes 0.3 s for a million tiles, so a larger table is counted by a call that locks nothing. Within an
+# epoch good segments are only ever added, and so the count holds while their number is the same.
+_IS_HUGE = f"{GRID_SIZE} > {TILES_COUNTED_UNDER_LOCK}"
+_COUNT = f"SELECT (SELECT count(*) {_GOOD}) AS counted FROM jobs WHERE {_HELD} AND {_HAS_EVERY_TILE}"
 _END = f"""
-UPDATE jobs SET computed = true, lease_until = NULL
-WHERE {_HELD} AND {GRID_SIZE} = (
-    SELECT count(DISTINCT tile) FROM (
-        SELECT unnest(tile || following) AS tile FROM segments WHERE job_id = id AND good) AS named
-    WHERE {_IN_GRID});
+UPDATE jobs SET computed = true, lease_until = NULL WHERE {_HELD}
+    AND CASE WHEN {_IS_HUGE} THEN %(counted)s = (SELECT count(*) {_GOOD}) ELSE {_HAS_EVERY_TILE} END;
 {finish("id = %(id)s")};
 """
 
@@ -213,6 +221,7 @@ WHERE {_HELD} AND {GRID_SIZE} = (
 _OUTCOME = f"""
 SELECT active AND NOT computed AS open, (active AND computed) OR (state = 'done' AND error IS NULL) AS whole,
     differs, CASE WHEN growth > 0 AND {_IS_BOUNDED} THEN committed_bytes + growth END AS wants,
+    {_IS_HUGE} AS is_huge,
     table_bytes AS has, user_name AS user, {seconds("accepted_at")} AS accepted_at,
     {seconds("coalesce(granted_at, started_at)")} AS granted_at
 FROM jobs, (
@@ -276,7 +285,7 @@ class Ownership:
             except msgspec.ValidationError as error:
                 await self.owner_failed(row["job_id"], row["epoch"], f"its plan cannot be read: {error}")
             else:
-                claims.append(await self._with_segments(claim) if claim.epoch > 1 else claim)
+                claims.append(await self.with_segments(claim) if claim.epoch > 1 else claim)
         return claims
 
     def _limits(self) -> dict[str, Any]:
@@ -288,7 +297,7 @@ class Ownership:
             "quota": config.policy.quota_bytes,
         }
 
-    async def _with_segments(self, claim: Claim) -> Claim:
+    async def with_segments(self, claim: Claim) -> Claim:
         """Whatever changes them meanwhile raises the epoch too, so the pages need no common snapshot."""
         done, lost, page = array("i"), list[tuple[int, ...]](), {"last": -1, "found": SEGMENTS_PER_CALL}
         while page["found"] == SEGMENTS_PER_CALL:
@@ -332,6 +341,7 @@ class Ownership:
             "timeline": as_json(timeline),
             "first_row": progress.timeline_from,
             "row_count": len(timeline),
+            "counted": None,
         }
         # The first statement locks the job's row, so the fence cannot move under the others.
         sql = LOCK_JOB + _ADD_SEGMENTS + _ADD_TIMELINE * bool(timeline) + _END * finished + _OUTCOME
@@ -339,6 +349,9 @@ class Ownership:
         if rows and (job := rows[0])["open"] and job["differs"] is None and (job["wants"] or 0) > job["has"]:
             await self._ask_for_more(job, {"id": job_id, "epoch": epoch, "owner": owner})
             rows = await self._database.run(sql, values)
+        if finished and rows and rows[0]["open"] and rows[0]["is_huge"]:
+            counted = await self._database.run(_COUNT, values, deadline_s=COUNT_S)
+            rows = await self._database.run(sql, values | next(iter(counted), {}))
         match rows:
             case [{"open": True, "differs": int(tile)}]:
                 reason = (

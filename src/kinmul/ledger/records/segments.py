@@ -34,6 +34,7 @@ class StoredSegment(msgspec.Struct, frozen=True, dict=True):
     index: bytes = b""
     pack: str | None = None
     start: int = 0  # in its object
+    source: str | None = None  # the earlier table that it was adopted from
     unarchived_epoch: int | None = None  # that committed it, while it lies only on workers
     holders: dict[str, str] = {}  # the names and HOST:PORT of those workers
 
@@ -41,6 +42,11 @@ class StoredSegment(msgspec.Struct, frozen=True, dict=True):
     def object(self) -> str:
         """The digest under which the store has it."""
         return self.pack or self.digest
+
+    @property
+    def place(self) -> tuple[str, str]:
+        """The table under whose prefix the store has it, and its `object`."""
+        return self.source or self.table_id, self.object
 
     @property
     def is_archived(self) -> bool:
@@ -70,7 +76,7 @@ def described(segments: str) -> str:
     """A query for the `StoredSegment` of each row of this relation."""
     return f"""
         SELECT s.job_id || s.attempt AS table_id, s.tile, s.digest, s.size_bytes, good, following, index,
-            pack, start, u.epoch AS unarchived_epoch, (
+            pack, start, source, u.epoch AS unarchived_epoch, (
                 SELECT coalesce(json_object_agg(name, host || ':' || port), '{{}}')
                 FROM members WHERE name = ANY (u.holders)) AS holders
         FROM {segments} AS s LEFT JOIN LATERAL (
@@ -104,7 +110,7 @@ _SMALL = described(f"""(
         AND {HAS_RECORDS} AND size_bytes <= %(most)s)""")
 # As one text and without their tiles, since a row for each of thousands would take ten times as long.
 _BETWEEN = f"""SELECT json_agg(each)::text AS segments FROM (
-    SELECT table_id, tile, digest, size_bytes, good, pack, start, unarchived_epoch, holders
+    SELECT table_id, tile, digest, size_bytes, good, pack, start, source, unarchived_epoch, holders
     FROM ({_SMALL}) AS small) AS each"""
 _WANT = f"""
 INSERT INTO wanted_segments

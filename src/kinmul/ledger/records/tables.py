@@ -32,6 +32,9 @@ class TableRecord(msgspec.Struct, frozen=True, kw_only=True):
     column_labels: bytes
     row_digest: str | None = None
     column_digest: str | None = None
+    # If the job's second cohort is a model of ancestry. The table's `b` is then its `a`.
+    model: str | None = None
+    model_labels: bytes | None = None
 
 
 class Span(msgspec.Struct, frozen=True):
@@ -56,13 +59,15 @@ _LOGGED = f"WITH logged AS ({log_read('jobs j', _READABLE)})"
 
 _TABLE = f"""
 {_LOGGED}
-SELECT j.table_id, j.plan, j.transposed, t.version, t.ended_at AS computed_at, j.a, j.b,
+SELECT j.table_id, j.plan, j.transposed, t.version, t.ended_at AS computed_at, j.a, b.id AS b,
     a.facts ->> 'digest' AS a_digest, b.facts ->> 'digest' AS b_digest,
     CASE WHEN wanted THEN a.sample_labels ELSE '' END AS row_labels,
     CASE WHEN wanted THEN b.sample_labels ELSE '' END AS column_labels,
     a.label_digests ->> 'samples' AS row_digest, b.label_digests ->> 'samples' AS column_digest,
-    t.table_bytes AS size_bytes
-FROM jobs j JOIN jobs t ON t.id = j.table_id JOIN cohorts a ON a.id = j.a JOIN cohorts b ON b.id = j.b,
+    t.table_bytes AS size_bytes, model.id AS model, model.sample_labels AS model_labels
+FROM jobs j JOIN jobs t ON t.id = j.table_id JOIN cohorts a ON a.id = j.a
+    LEFT JOIN cohorts model ON model.id = j.b AND j.plan -> 'model' IS NOT NULL
+    JOIN cohorts b ON b.id = CASE WHEN model.id IS NULL THEN j.b ELSE j.a END,
     LATERAL (SELECT greatest(length(a.sample_labels), length(b.sample_labels)) <= %(most)s AS wanted) AS l
 WHERE {_READABLE}
 """
@@ -89,9 +94,10 @@ def _repair_input(side: str) -> str:
     private cohort will not do, since the repair would reveal that it exists. If there is none, the table
     keeps the one that it has pinned.
     """
+    planned = "t.plan -> 'a'" if side == "a" else "coalesce(t.plan -> 'model', t.plan -> 'b')"
     return f"""coalesce(
         (SELECT id FROM cohorts c
-         WHERE state = 'ready' AND facts ->> 'digest' = t.plan -> '{side}' ->> 'digest'
+         WHERE state = 'ready' AND facts ->> 'digest' = {planned} ->> 'digest'
             AND (user_name = t.user_name OR shared OR {is_shared("c.id", "t.user_name")}
                 OR EXISTS (SELECT FROM jobs WHERE table_id = t.id AND c.id IN (a, b)))
          ORDER BY damage IS NOT NULL, touched_at DESC, id LIMIT 1 FOR SHARE),

@@ -175,6 +175,14 @@ def commits(config: Config, primary: Node, every_s: float) -> Iterator[Position]
             [(timeline, mark)] = connection.execute(_MARK)
 
 
+def answers(config: Config, node: Node) -> Iterator[None]:
+    """Asks the node for nothing, and yields at each answer, until it fails. It has no deadline."""
+    with contextlib.suppress(psycopg.Error), _patient(config, node, target_session_attrs="any") as connection:
+        while True:
+            connection.execute("SELECT")
+            yield
+
+
 def _ends(history: str) -> dict[int, int]:
     """For each ancestor in a timeline's history file, the byte at which the next one branched off."""
     lines = re.findall(r"^(\d+)\t(\w+)/(\w+)", history, re.MULTILINE)
@@ -186,6 +194,6 @@ def _connect(config: Config, node: Node, **options: str) -> AbstractContextManag
     return connect.with_deadline(make_conninfo(dsn, user=connect.SUPERUSER, dbname="postgres", **options), 3)
 
 
-def _patient(config: Config, node: Node) -> psycopg.Connection[Any]:
-    dsn = make_conninfo(connect.dsn_of(config, (node,)), user=connect.SUPERUSER, dbname="postgres")
+def _patient(config: Config, node: Node, **options: str) -> psycopg.Connection[Any]:
+    dsn = make_conninfo(connect.dsn_of(config, (node,)), user=connect.SUPERUSER, dbname="postgres", **options)
     return psycopg.connect(dsn, autocommit=True, connect_timeout=60, client_encoding="utf8")

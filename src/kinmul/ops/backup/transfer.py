@@ -114,16 +114,18 @@ class _Fetcher:
     async def fetch_all(self, dumped: dump.Dump, progress: Progress) -> set[str]:
         """Returns every key that the dump refers to."""
         wanted = {keys.table_tile(job_id, digest) for job_id, digest in dumped.tiles}
+        wanted |= {keys.cohort_chunk(view, digest) for view, digest in dumped.choices}
 
         async def open_index(key: str) -> None:
             wanted.add(key)
             index = await asyncio.to_thread(self._archive.read, key) or await self._copy(key)
             if index:
                 self.held.add(key)
-                wanted.update(f"{key.rpartition('/')[0]}/{digest}" for digest in read_index(index))
+                own = read_index(index, shared_samples[key])
+                wanted.update(f"{key.rpartition('/')[0]}/{digest}" for digest in own)
 
-        indexes = [keys.cohort_chunk(cohort_id, digest) for cohort_id, digest in dumped.cohorts]
-        await _each(indexes, open_index, lambda *_: None)
+        shared_samples = {keys.cohort_chunk(each, digest): shared for each, digest, shared in dumped.cohorts}
+        await _each(shared_samples, open_index, lambda *_: None)
         await _each(wanted - self.held, self._fetch, progress)
         return wanted
 

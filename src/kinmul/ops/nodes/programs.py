@@ -17,6 +17,7 @@ from typing import TYPE_CHECKING
 
 import msgspec
 import uvloop
+from msgspec.structs import replace
 
 from kinmul.config import Config
 from kinmul.engine.placement import Placement
@@ -67,6 +68,7 @@ def _collect_rarely() -> None:
 
 async def start_worker(placement: Placement) -> "Worker":
     """Runs in the worker's actor."""
+    from kinmul.worker.resources import ceiling
     from kinmul.worker.service import Worker
 
     config, site = (
@@ -76,8 +78,11 @@ async def start_worker(placement: Placement) -> "Worker":
     site.directory.mkdir(parents=True, exist_ok=True)
     os.chdir(site.directory)
     logs.configure(site.name, "worker")
-    worker = Worker(config, site)
+    memory_bytes = ceiling.begin(site.directory, placement.start, config.worker.memory_bytes)
+    worker = Worker(replace(config, worker=replace(config.worker, memory_bytes=memory_bytes)), site)
     await worker.start()
+    # Plans suit the smallest worker, so one that has learnt of a shortage would slow every job by saying so.
+    worker.member = replace(worker.member, memory_bytes=config.worker.memory_bytes)
     if placement.config:
         looks = site.directory.parent, max(_SETTLE_S, config.policy.erase_within_s / 4), worker.look_after
         threading.Thread(target=_empty_vacant_caches, args=looks, daemon=True).start()
@@ -94,7 +99,9 @@ def _on_own_node(placement: Placement) -> tuple[Config, "Site"]:
     port, directory = node.port + node.worker_names.index(name), Path(setup.directory, name)
     cores = setup.config.worker.cores or len(os.sched_getaffinity(0)) / node.workers
     former = former_workers(node, directory.parent) if name == node.worker_names[0] else ()
-    return setup.config, Site(name, machine, setup.node_start, ip, port, directory, cores, former=former)
+    return setup.config, Site(
+        name, machine, setup.node_start, ip, port, directory, cores, former=former, rack=node.rack
+    )
 
 
 def _on_foreign_node(placement: Placement, config: Config) -> tuple[Config, "Site"]:

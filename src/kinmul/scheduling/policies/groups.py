@@ -6,6 +6,7 @@ joins, or joins again, with nothing to do, and takes over the end of the region 
 """
 
 import itertools
+import math
 from collections import deque
 from collections.abc import Collection, Iterable, Sequence
 
@@ -17,7 +18,10 @@ from kinmul.planning.pool import WorkerView
 from kinmul.scheduling import batching, placement, regions
 from kinmul.scheduling.fairness import NOTICEABLE_S
 from kinmul.scheduling.policies.products import Products
-from kinmul.scheduling.state import LAST_WAVE, Group, JobState, Listing, Stripe, size_of
+from kinmul.scheduling.state import LAST_WAVE, Group, JobState, Listing, Slot, SlotState, Stripe, size_of
+
+LAGGARD = 0.25  # of its rate, that a late worker is expected to have
+OWNER_LOAD = 0.8  # the share of its core beyond which an owner answers late
 
 
 class Groups:
@@ -37,16 +41,32 @@ class Groups:
         listing = batching.open_stripes(plan, {*done, *itertools.chain(*lost)} if lost else done)
         again = batching.as_before(plan, lost)
         count = max(1, min(plan.groups, round(live / plan.workers), len(listing) + len(again)))
-        fresh = self._regions(listing, count, placement.neighbourhood(pool))
+        groups = [self._add(members) for members in placement.choose(plan, pool, count)]
+        together = placement.neighbourhood(pool, count * plan.workers)
+        fresh = self._regions(listing, count, together, list(map(self._share, groups)))
         repeated = self._regions(np.concatenate([listing[:0], *(each.listing[:1] for each in again)]), count)
-        for members, region, places in zip(placement.choose(plan, pool, count), fresh, repeated, strict=True):
-            group = self._add(members)
+        for group, region, places in zip(groups, fresh, repeated, strict=True):
             batches = [again[at] for at in places]
             batches += batching.cut(plan, listing[region], group.threads, self._sizes)
             state.open(batches)
             self._products.give(group, batches)
 
-    def _regions(self, listing: Listing, count: int, together: int = 1) -> list[regions.Numbers]:
+    def _share(self, group: Group) -> float:
+        """Its rate, in groups of typical workers. Rounding keeps regions, and so caches, as they were."""
+        members = group.present()
+        share = (
+            sum(slot.power for slot in members) / len(members) / self._state.typical.threads if members else 1
+        )
+        return math.sqrt(2 ** round(2 * math.log2(share)))
+
+    def _rate(self, group: Group) -> float:
+        """As `_share`, but as it is now."""
+        powers = (each.power * (1 if each.state is SlotState.PROMPT else LAGGARD) for each in group.present())
+        return max(sum(powers) / self._state.typical.threads, LAGGARD) / self._plan.workers
+
+    def _regions(
+        self, listing: Listing, count: int, together: int = 1, shares: Sequence[float] = ()
+    ) -> list[regions.Numbers]:
         """As places in the listing. A stripe's work is its tiles, and at the table's edge it has fewer."""
         if count == 1 and len(listing) < 2:  # a tiny job would spend longer on this than on its tasks
             return [np.arange(len(listing))]
@@ -55,7 +75,8 @@ class Groups:
             geometry.first_bands(self._plan, listing[:, 0]),
         )
         corners = np.column_stack([tops * height, lefts * width, np.arange(len(listing))])
-        return regions.divide(corners, count, (listing[:, 1:] >= 0).sum(axis=1, dtype=float), together)
+        work = (listing[:, 1:] >= 0).sum(axis=1, dtype=float)
+        return regions.divide(corners, count, work, together, shares)
 
     def fill_vacancies(self) -> None:
         """A point moves from a worker that is down to one that has none, as long as its group has work."""
@@ -69,6 +90,13 @@ class Groups:
                         slot := unplaced.pop() if unplaced else state.recruit(state.reserve[0]), point
                     )
                     state.underfilled[slot] = None
+
+    def relieve(self, laggard: Slot) -> None:
+        """An idle worker takes its point, without waiting to hear that it is down."""
+        group, point = laggard.group, laggard.point or 0
+        if group and any(group.queues[: self._plan.needed]) and (other := self._state.idle_outsider()):
+            group.assign(other, point)
+            self._state.underfilled[other] = None
 
     def grow(self, pool: Iterable[WorkerView]) -> None:
         """Idle workers form further groups, for as long as there is a region worth dividing.
@@ -90,11 +118,17 @@ class Groups:
             self._hand_over(slowest, self._add(members))
 
     def share(self) -> None:
-        """A group that has dealt all its stripes takes over some of the slowest one's, if that saves time."""
+        """A group that has dealt all its stripes takes over some of the slowest one's, if that saves time.
+
+        Otherwise its workers take the places of laggards, once they are through.
+        """
         for group in self._state.groups:
             free = not group.backlog(self._plan.needed) and group.present() and group.ahead_s <= NOTICEABLE_S
             if free and not self._hand_over(self._slowest(), group):
-                return
+                break
+        if any(group.is_through and group.present() for group in self._state.groups):
+            for slot in [slot for slot in self._state.slots if slot.state is SlotState.LAGGING]:
+                self.relieve(slot)
 
     def _would_overload_the_owner(self, slowest: Group) -> bool:
         """With one more group, which the planner may have left out for this very reason."""
@@ -102,7 +136,7 @@ class Groups:
         stripes = slowest.backlog(plan.needed) // plan.needed
         last_wave = min(stripes, batching.last_wave_rounds(plan) * threads)
         owner_s = costs.owner_s(plan, stripes, last_wave, threads, self._stripe_s)
-        return owner_s > slowest.ahead_s + stripes * self._stripe_s and bool(slowest.present())
+        return owner_s / OWNER_LOAD > slowest.ahead_s + stripes * self._stripe_s and bool(slowest.present())
 
     def _add(self, members: Iterable[WorkerView | None]) -> Group:
         size = self._plan.workers
@@ -122,19 +156,19 @@ class Groups:
 
     def _slowest(self) -> Group:
         def lateness(group: Group) -> tuple[bool, bool, float]:
-            stripes = group.backlog(self._plan.needed) / self._plan.needed
+            stripes = group.backlog(self._plan.needed) / self._plan.needed / self._rate(group)
             return bool(stripes), not group.present(), group.ahead_s + stripes * self._stripe_s
 
         return max(self._state.groups, key=lateness)
 
     def _hand_over(self, giver: Group, taker: Group) -> bool:
-        waiting, count = self._to_give_away(giver)
+        waiting, count = self._to_give_away(giver, self._rate(taker))
         moved: list[Stripe] = []
-        while count > 0:
+        while count > 0 and waiting:
             if waiting[-1].size > count and waiting[-1].is_loose:
                 waiting += batching.split(self._state, giver, last := waiting.pop(), last.size - count)
             moved.append(waiting.pop())
-            count -= moved[-1].size
+            count -= self._undealt(moved[-1])
         if gone := set(moved):
             giver.queues = [deque(each for each in queue if each not in gone) for queue in giver.queues]
             batches = batching.cut_again(self._plan, moved[::-1], taker.threads, self._sizes)
@@ -142,18 +176,25 @@ class Groups:
             self._products.give(taker, batches)
         return bool(moved)
 
-    def _to_give_away(self, group: Group) -> tuple[list[Stripe], int]:
+    def _undealt(self, batch: Stripe) -> int:
+        """In stripes. A group's quicker members run ahead, and leave batches that lack only some points."""
+        return max(1, batch.size - batch.size * len(batch.replies) // self._plan.needed)
+
+    def _to_give_away(self, group: Group, takers_rate: float = 1) -> tuple[list[Stripe], int]:
         """The batches that could move, and how many last stripes make giver and taker end together.
 
         If nobody is left in the group, that is all of them.
         """
-        waiting = list(dict.fromkeys(itertools.chain(*group.queues[: self._plan.needed])))
+        waiting = list(
+            dict.fromkeys(itertools.chain(*sorted(group.queues[: self._plan.needed], key=len)[::-1]))
+        )
         head_start = (group.ahead_s - self._fetch_s) / self._stripe_s  # of the taker, in stripes
         if not group.present() or head_start >= size_of(waiting):
             return waiting, size_of(waiting)
         undealt = group.backlog(self._plan.needed) / self._plan.needed
-        waiting = [stripe for stripe in waiting if not (stripe.last_wave or stripe.replies)]
+        waiting = [stripe for stripe in waiting if not stripe.last_wave]
+        waiting = [stripe for stripe in waiting if self._plan.systematic or not stripe.replies]
         in_hand = sum(slot.queued for slot in group.present()) / self._plan.needed / 2
-        return waiting, min(
-            size_of(waiting), max(0, int(undealt + in_hand + head_start) // 2 - group.threads)
-        )
+        rate = self._rate(group)
+        part = (undealt + in_hand + head_start * rate) * takers_rate / (takers_rate + rate)
+        return waiting, min(size_of(waiting), max(0, int(part) - group.threads))

@@ -4,8 +4,9 @@ from collections import defaultdict
 
 from msgspec.structs import replace
 
-from kinmul.protocol.tasks import COMING_S, Audit, Check, Decode, Fault, Outcome
+from kinmul.protocol.tasks import COMING_S, Audit, Check, Decode, Fault, Multiply, Outcome
 from kinmul.protocol.tiles import VerifiedTile
+from kinmul.scheduling.health import Health
 from kinmul.scheduling.policies.links import Links
 from kinmul.scheduling.policies.tiles import Tiles
 from kinmul.scheduling.state import (
@@ -30,13 +31,13 @@ MOST_SPOILED, SPOILED_REST_S = 8, 5.0
 
 
 class Judging:
-    def __init__(self, state: JobState, tiles: Tiles, links: Links, streaks: dict[str, list[str]]) -> None:
+    def __init__(self, state: JobState, tiles: Tiles, links: Links, health: Health) -> None:
         self._state = state
         self._tiles = tiles
         self._links = links
         self._complaints: dict[Slot, set[str]] = defaultdict(set)  # the failure domains that made them
         self._misheard: dict[Slot, list[Slot]] = defaultdict(list)  # by checker: the senders
-        self._streaks = streaks
+        self._streaks = health.misheard
         self.accused: list[tuple[Slot, str]] = []
 
     def judge(self, run: Run, task: Decode | Check | Audit, outcome: Outcome) -> None:
@@ -205,7 +206,8 @@ class Judging:
     ) -> None:
         state, maker = self._state, made.maker
         holders = tuple(dict.fromkeys([maker.slot.name, *checkers]))
-        how = isinstance(maker.task, Decode), tile.repeated
+        stood_in = isinstance(maker.task, Multiply) and maker.attempt > 0
+        how = isinstance(maker.task, Decode), tile.repeated or stood_in
         verified = VerifiedTile(
             tile.index,
             outcome.digest,

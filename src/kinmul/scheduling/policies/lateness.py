@@ -1,4 +1,4 @@
-"""When a task counts as late. Nothing in a job's last wave waits for this, unless several workers fail."""
+"""When a task counts as late. That passes a straggler while others are still busy; see also `covering`."""
 
 from collections import deque
 from collections.abc import Mapping
@@ -9,8 +9,10 @@ from kinmul.scheduling.state import JobState, Run, RunState, Slot, SlotState
 
 # Late is half as long again as four in five recent tasks took. The slack covers a report's way back.
 QUANTILE, FACTOR, SLACK_S = 0.8, 1.5, 0.03
+SPREAD = 1.6  # times the median, at most. Many slow machines would otherwise set the pace
 # When more than this share of the workers are late, they have a common cause, such as other jobs or a busy
 # store, and repeating their work would add to it. The rest must then be this many times later.
+# Each worker that has got through all its tasks speaks against such a cause, and allows one more to be late.
 LATE_SHARE, COMMON_CAUSE_FACTOR = 0.15, 8
 HUNG_S = 120.0  # a worker can go on answering while its disk hangs
 STUCK_S = 15.0  # after which a late task puts its worker last in line for what others have failed at
@@ -37,7 +39,8 @@ class Pace:
         if self._changed and len(self._samples) >= self._enough:
             slowest = max(self._samples)[1]
             others = sorted(seconds for seconds, slot in self._samples if slot != slowest)
-            self.usual_s = others[int(QUANTILE * len(others))] if others else self.usual_s
+            if others:
+                self.usual_s = min(others[int(QUANTILE * len(others))], SPREAD * others[len(others) // 2])
             self._changed = False
 
 
@@ -49,11 +52,12 @@ class Lateness:
         self._paces: dict[tuple[str, bool], Pace] = {}
         self.hung: set[Slot] = set()  # that answer but never ended a task, since a tile was last verified
 
-    def observe(self, run: Run) -> None:
-        """Call it before the run is marked as finished."""
-        undisturbed = not (run.slot.outranked or run.excused_until)
+    def observe(self, run: Run, worked_s: float) -> None:
+        """Call it before the run is marked as finished. It may have begun long before it was known to."""
+        undisturbed = not (run.slot.outranked or run.excused_until or run.in_idle_time)
         if undisturbed and run.since is not None and self._state.now > run.since:
-            self._pace(run).observe((self._state.now - run.since) / self._size(run), run.slot.index)
+            seconds = max(self._state.now - run.since, worked_s * run.rounds / run.stripe.size)
+            self._pace(run).observe(seconds / self._size(run), run.slot.index)
         if run.slot.state is SlotState.LAGGING and run.state is RunState.RUNNING:
             run.slot.state = SlotState.PROMPT
 
@@ -70,8 +74,12 @@ class Lateness:
         for pace in self._paces.values():
             pace.update()
         runs = [run for slot in state.slots for run in (*slot.products.values(), *slot.tile_tasks.values())]
+        runs = [run for run in runs if not run.in_idle_time]
         late = {run.slot for run in runs if run.state is RunState.LATE and run.slot.up}
         waits = self._waits_for_outranked()
+        idle = sum(
+            [slot.warm and not (slot.queued or slot.reviewing or slot.outranked) for slot in state.slots]
+        )
         for slot in state.slots:
             slot.stuck = False
         for run in runs:
@@ -91,10 +99,19 @@ class Lateness:
                         f"{run.slot.name}, whose task took over {HUNG_S:.0f} s; a disk or link may hang"
                     )
             elif run.state is RunState.RUNNING and age_s > self._limit_s(run) + report_delay_s:
-                rare = run.slot in late or len(late) < max(2, LATE_SHARE * len(state.slots))
+                rare = run.slot in late or len(late) < max(2, LATE_SHARE * len(state.slots)) + idle
                 if rare or age_s > COMMON_CAUSE_FACTOR * self._limit_s(run):
                     late.add(run.slot)
                     self._give_up_on(run)
+
+    def give_up_on_all(self, slot: Slot) -> None:
+        """Silence has no common cause that repeating the work would add to, however many are silent."""
+        self._mark_lagging(slot)
+        for run in (*slot.products.values(), *slot.tile_tasks.values()):
+            if run.state in (RunState.WAITING, RunState.RUNNING):
+                self._give_up_on(run)
+        for run in list(slot.held.values()):
+            self._state.drop(run, "lost")
 
     def _waits_for_outranked(self) -> bool:
         """A few such workers are stragglers like any other.
@@ -105,18 +122,22 @@ class Lateness:
         if sum(slot.outranked for slot in state.slots) < max(2, LATE_SHARE * len(state.slots)):
             return False
         members = (group.present() for group in state.groups if not group.backlog(state.plan.needed))
-        return not any(each and not any(slot.outranked or slot.products for slot in each) for each in members)
+        return not any(each and not any(slot.outranked or slot.queued for slot in each) for each in members)
 
     def _give_up_on(self, run: Run) -> None:
         state, slot = self._state, run.slot
         state.mark_late(run)
+        self._mark_lagging(slot)
+        if isinstance(run.task, Multiply):
+            for waiting in [each for each in slot.products.values() if each.state is RunState.WAITING]:
+                state.take_back(waiting)
+
+    def _mark_lagging(self, slot: Slot) -> None:
+        state = self._state
         if slot.state is SlotState.PROMPT:
             slot.state = SlotState.LAGGING
             state.instructions.send.add(slot.name)  # sending its assignment again shows whether it is alive
             state.underfilled.update(dict.fromkeys(slot.group.present() if slot.group else ()))
-        if isinstance(run.task, Multiply):
-            for waiting in [each for each in slot.products.values() if each.state is RunState.WAITING]:
-                state.take_back(waiting)
 
     def _limit_s(self, run: Run) -> float:
         return (FACTOR * self._pace(run).usual_s * self._size(run) + SLACK_S) * 2.0 ** min(run.attempt, 6)
@@ -128,9 +149,8 @@ class Lateness:
         if not isinstance(run.task, Multiply):
             return run.stripe.size if isinstance(run.task, Audit) else rounds
         checking = plan.systematic and 1 < plan.needed <= (run.slot.point or 0)
-        price = plan.relative_price(run.task.point)
-        price /= plan.discount if price > 1 else 1
-        return rounds * max(price, self._state.spare_slowness * checking)
+        price = max(plan.relative_price(run.task.point), self._state.spare_slowness * checking)
+        return rounds * price / max(1, run.slot.speed)
 
     def _pace(self, run: Run) -> Pace:
         kind = "product" if isinstance(run.task, Multiply) else type(run.task).__name__

@@ -1,8 +1,9 @@
 """Finds workers that reach each other, when so many links fail that a job stands still.
 
 `links` learns of one link at a time, and the links grow as the square of the workers. So such a job has every
-worker probe all the others at once, and goes on with a clique of those that answered. The result is a hint,
-like all that `links` knows: it decides who gets tasks, and never which tile is accepted.
+worker probe a few *landmarks* at once, and be probed by them. It keeps landmarks that reach each other,
+and the workers that reach all of those. Like all that `links` knows, that is a hint: it decides who gets
+tasks, and never which tile is accepted.
 """
 
 import math
@@ -14,6 +15,7 @@ from kinmul.protocol.tasks import PROBE_S, PROBES_AT_ONCE, Outcome, Probe
 from kinmul.scheduling.state import JobState, Slot
 
 FEWEST_FAILED_LINKS = 3  # fewer are tried sooner one by one
+LANDMARKS = 32  # drawn afresh for each round
 # A round follows after this long, and then after twice as long each time, so that even slow tasks get to end.
 FIRST_PAUSE_S, LONGEST_PAUSE_S = 30.0, 480.0
 
@@ -22,6 +24,7 @@ class Probing:
     def __init__(self, state: JobState) -> None:
         self._state = state
         self._asked: list[Slot] = []  # in the round under way
+        self._landmarks: set[Slot] = set()
         self._reached: dict[Slot, set[int]] = {}  # by each that has reported: the others' slots
         self._pause_s, self._ends_at = FIRST_PAUSE_S, math.inf
         self._since, self._tiles_left = state.now, state.tiles_left  # at the last round, or verified tile
@@ -53,8 +56,12 @@ class Probing:
         for worker in list(state.reserve):
             state.recruit(worker)
         slots = [slot for slot in state.slots if slot.answers and state.has_room_for_tile_task(slot)]
+        self._landmarks = set(sorted(slots, key=self._lot)[:LANDMARKS])
+        landmarks = [slot for slot in slots if slot in self._landmarks]
         for at, slot in enumerate(slots):
-            others = (*slots[at + 1 :], *slots[:at])  # so that not all ask the same one first
+            targets = slots if slot in self._landmarks else landmarks
+            turn = at % len(targets)  # so that not all ask the same one first
+            others = (each for each in (*targets[turn:], *targets[:turn]) if each is not slot)
             slot.probe = Probe(state.next_id(), tuple(other.index for other in others))
             state.instructions.send.add(slot.name)
         self._asked = slots
@@ -66,12 +73,13 @@ class Probing:
             slot.probe = None
         state, reached, self._reached, self._asked = self._state, self._reached, {}, []
         slots = [slot for slot in reached if slot.answers]
+        by_index = {slot.index: slot for slot in slots}
         linked = {
-            one: {other for other in slots if other.index in reached[one] and one.index in reached[other]}
+            one: {other for other in map(by_index.get, reached[one]) if other and one.index in reached[other]}
             for one in slots
         }
         if state.tiles_left == self._tiles_left and self.left_out:  # the last choice has not helped
-            slots.sort(key=lambda slot: xxh3_64_intdigest(f"{state.now} {slot.name}".encode()))
+            slots.sort(key=self._lot)
             slots.sort(key=lambda slot: (slot.failing, slot.name not in self.left_out))
         else:
             slots.sort(key=lambda slot: (slot.failing, -len(linked[slot])))
@@ -80,14 +88,17 @@ class Probing:
         self._since, self._tiles_left = state.now, state.tiles_left
         self._pause_s = min(2 * self._pause_s, LONGEST_PAUSE_S)
 
+    def _lot(self, slot: Slot) -> int:
+        return xxh3_64_intdigest(f"{self._state.now} {slot.name}".encode())
+
     def _clique(self, slots: Sequence[Slot], linked: dict[Slot, set[Slot]]) -> Collection[Slot]:
-        """Workers on at least two machines that all reach each other, as early in `slots` as may be."""
+        """Workers on two machines or more between which no probe has failed, early ones of `slots` first."""
         domain = self._state.domain
-        for first in slots:
+        for first in filter(linked.get, slots):
             if second := next((s for s in slots if s in linked[first] and domain(s) != domain(first)), None):
                 kept = {first, second}
-                for slot in slots:
-                    if kept <= linked[slot]:
+                for slot in sorted(slots, key=lambda each: each not in self._landmarks):
+                    if (kept if slot in self._landmarks else self._landmarks & kept) <= linked[slot]:
                         kept.add(slot)
                 return kept
         return ()

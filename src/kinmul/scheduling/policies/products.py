@@ -1,32 +1,45 @@
 """Who multiplies which stripe at which point.
 
 Each coding group has a region of the table, and each of its first pq members answers the region's stripes at
-its own point. The others are spares, which hold every block of the region. A spare begins with the parity of
-the group's last wave, so that the parity is ready before it is needed. It then takes ordinary work from
-whichever member is behind.
+its own point. The others are spares, which hold every block of the region. A spare takes ordinary work from
+whichever member is behind. Once all of that is dealt, it gets the parity of the group's last wave, which uses
+its cores only while nothing else wants them. In a textbook code all points are alike, and parity goes first.
 """
 
+import heapq
+import math
 from collections import deque
 from collections.abc import Iterable, Iterator
 from itertools import accumulate, chain
 
 from kinmul.planning.memory import OVERSIZE, tiles_that_fit
 from kinmul.planning.pool import WorkerView
-from kinmul.protocol.tasks import Multiply
+from kinmul.protocol.tasks import IDLE_TIME, Multiply
 from kinmul.protocol.tiles import VerifiedTile
 from kinmul.scheduling.batching import dissolve, last_wave_rounds, split
-from kinmul.scheduling.state import Group, JobState, Run, RunState, Slot, SlotState, Stripe, size_of
+from kinmul.scheduling.state import (
+    DEEPEST_QUEUE,
+    Group,
+    JobState,
+    Run,
+    RunState,
+    Slot,
+    SlotState,
+    Stripe,
+    size_of,
+)
 
 MOST_ATTEMPTS = 3  # at one point of one stripe at once, not counting workers that are down
-URGENT, PARITY, ORDINARY = -1, 0, 1
+URGENT, AHEAD, ORDINARY = -1, 0, 1
+BLOCK_FETCH = 0.75  # of a product's time, for each of its two blocks that a worker lacks
+STRONGER = 1.5  # times the rate of a member, from which another helps it although it has blocks to fetch
 
 
 class Products:
-    def __init__(self, state: JobState, window: int, most: int, segment_bytes: int) -> None:
-        """A worker may hold `window` unverified replies."""
+    def __init__(self, state: JobState, most: int, segment_bytes: int) -> None:
         self._state = state
         self._plan = state.plan
-        self._window = window
+        self._two_batches = 2 * most  # a worker may always hold one while it makes the next
         self._most = most  # stripes in a batch
         self._segment_bytes = segment_bytes
         self._sure = tiles_that_fit(state.plan, OVERSIZE * segment_bytes)  # so many never overflow
@@ -44,32 +57,33 @@ class Products:
             stripe.group = group
             for point in self._points_wanted(stripe):
                 group.queues[point].append(stripe)
-        # In a systematic code one parity passes one straggler, so the spares share the last wave
-        # between them.
-        shares = min(2, len(last_wave), len(spare_points)) if plan.systematic else 1
-        given = [0] * shares
-        for stripe in last_wave if shares else ():
-            given[share := given.index(min(given))] += stripe.size
-            for point in spare_points[share::shares]:
-                group.queues[point].append(stripe)
+        if plan.systematic and spare_points:
+            self._plan_parity(group, [stripe for stripe in last_wave if not stripe.replies])
+        else:
+            for point in spare_points:
+                group.queues[point] += last_wave
         state.underfilled.update(dict.fromkeys(group.present()))
 
     def deal(self) -> None:
-        """Hands out products in rounds, one to each worker that has room, beginning with the grid."""
+        """Hands out products one by one, each to the worker that would run out first, and then parity."""
         state = self._state
-        underfilled = sorted(
-            (slot for slot in state.underfilled if slot.group), key=lambda slot: slot.point or 0
-        )
+        slots = [slot for slot in state.underfilled if slot.group]
         for slot in state.underfilled:
             self._start_next(slot)
         state.underfilled.clear()
-        while underfilled := [slot for slot in underfilled if self._has_room(slot) and self._deal_one(slot)]:
-            pass
+        heapq.heapify(turns := [(slot.queued / slot.power, slot.point, slot.index) for slot in slots])
+        while turns:
+            slot = state.slots[heapq.heappop(turns)[-1]]
+            if self._has_room(slot) and self._deal_one(slot):
+                heapq.heappush(turns, (slot.queued / slot.power, slot.point, slot.index))
+        for group in dict.fromkeys(slot.group for slot in slots):
+            if group and group.parity and not any(group.queues[: self._plan.needed]):
+                self._deal_parity(group)
 
-    def repeat_lost(self, stripe: Stripe) -> bool:
+    def repeat_lost(self, stripe: Stripe, *, late: bool = True) -> bool:
         """Gives another worker each point that was handed out and is now late or lost.
 
-        Returns False if no worker can be found for one of them.
+        Returns False if no worker can be found for one of them. Unless they are `late`, it is a precaution.
         """
         more = stripe.hangs[Multiply]
         lost = [
@@ -86,9 +100,18 @@ class Products:
             if (slot := self._substitute(stripe, point)) is None:
                 return False
             for tile in stripe.tiles.values():
-                tile.repeated |= tile.point in (point, None)
-            self._issue(slot, stripe, point, URGENT)
+                tile.repeated |= late and tile.point in (point, None)
+            self._issue(slot, stripe, point, URGENT if late else AHEAD)
         return True
+
+    def rounds_in_hand(self, group: Group | None) -> float:
+        """For so long the group's quickest member can go on without news, with as much on its way."""
+        typical, members = self._state.typical, filter(None, group.members) if group else ()
+        rooms = [(each.window, each.threads, each.speed) for each in members]
+        return min(
+            min(DEEPEST_QUEUE, max(window, self._two_batches) / threads) / speed / 2
+            for window, threads, speed in rooms or [(self._state.slots[0].window, typical.threads, 1)]
+        )
 
     def note_size(self, segment: VerifiedTile) -> None:
         """Later batches shrink if a sparse answer turns out full."""
@@ -109,8 +132,7 @@ class Products:
         state.underfilled.update(dict.fromkeys(group.present()))
 
     def _points_wanted(self, stripe: Stripe) -> Iterable[int]:
-        """Parity makes up for one reply only together with all the others, even those that are no tile."""
-        if self._plan.systematic and not (stripe.last_wave and self._plan.scheme == "polynomial"):
+        if self._plan.systematic:
             return [tile.point for tile in stripe.tiles.values() if tile.point is not None]
         return range(self._plan.needed)
 
@@ -131,9 +153,26 @@ class Products:
 
     def _has_room(self, slot: Slot) -> bool:
         """However long its present task is, the next must be in its hands before that ends."""
-        present = next((run.stripe.size for run in slot.products.values()), 0)
+        present = next((run.stripe.size for run in slot.products.values() if not run.in_idle_time), 0)
         queued = slot.queued - max(0, present - slot.threads)
-        return queued < self.depth * slot.threads and slot.takes_work(self._state.now)
+        depth = min(DEEPEST_QUEUE, 1 + (self.depth - 1) * slot.speed)
+        return queued < depth * slot.threads and slot.takes_work(self._state.now)
+
+    def _plan_parity(self, group: Group, last_wave: list[Stripe]) -> None:
+        """Parity makes up for one reply only together with all the others, even those that are no tile."""
+        for run in [run for slot in group.present() for run in slot.products.values() if run.in_idle_time]:
+            self._state.drop(run)
+        for point in range(self._plan.workers):
+            queue = deque(each for each in reversed(last_wave) if point not in self._points_wanted(each))
+            queue.rotate(self._plan.needed - point)  # spares begin apart: one straggler is likelier than two
+            group.parity[point] = queue
+
+    def _deal_parity(self, group: Group) -> None:
+        for point in list(group.parity):
+            if (slot := group.members[point]) and slot.takes_work(self._state.now):
+                for turn, stripe in enumerate(group.parity.pop(point)):
+                    if stripe.tiles and point not in stripe.replies and self._state.has_room_to_repeat(slot):
+                        self._issue(slot, stripe, point, IDLE_TIME + turn)
 
     def _deal_one(self, slot: Slot) -> bool:
         if slot.group is None or slot.point is None:
@@ -142,9 +181,13 @@ class Products:
             queue = slot.group.queues[point]
             while queue and (not queue[0].tiles or point in queue[0].replies):
                 queue.popleft()
-            if queue and (stripe := self._next_for(slot, slot.group, point)) and self._may_hold(slot, stripe):
+            if (
+                queue
+                and (stripe := self._next_for(slot, slot.group, point))
+                and self._may_hold(slot, stripe, slot.group.members[point])
+            ):
                 queue.remove(stripe)
-                self._issue(slot, stripe, point, PARITY if point >= self._plan.needed else ORDINARY)
+                self._issue(slot, stripe, point, AHEAD if point >= self._plan.needed else ORDINARY)
                 return True
         return False
 
@@ -155,7 +198,7 @@ class Products:
         def is_sound(worker: Slot) -> bool:
             return worker.is_prompt(self._state.now) and not worker.failing
 
-        if is_sound(slot) or not any(map(is_sound, group.present())):
+        if (is_sound(slot) and slot.power * STRONGER > group.pace) or not any(map(is_sound, group.present())):
             too_large = queue[0].is_loose and queue[0].size > self._most
             return split(self._state, group, queue[0], self._most)[0] if too_large else queue[0]
         for stripe in queue:
@@ -165,31 +208,35 @@ class Products:
                 return split(self._state, group, stripe, slot.threads)[0]
         return None
 
-    def _may_hold(self, slot: Slot, stripe: Stripe) -> bool:
+    def _may_hold(self, slot: Slot, stripe: Stripe, owner: Slot | None) -> bool:
         """Parity for the last wave is held until the end, so it must not fill the window."""
-        held = [run.stripe for run in slot.held.values()]
-        if size_of(held) < self._window:
+        held, window = [run.stripe for run in slot.held.values()], max(slot.window, self._two_batches)
+        if size_of(held) < window:
             return True
-        if stripe.replies and (stripe.last_wave or not self._plan.systematic):
+        only_helps = owner and owner is not slot and owner.is_prompt(self._state.now)
+        if stripe.replies and (stripe.last_wave or not (self._plan.systematic or only_helps)):
             return True  # others hold replies that may be of no use without this one
-        return size_of(each for each in held if not each.last_wave) < self._window
+        return size_of(each for each in held if not each.last_wave) < window
 
     def _points_for(self, slot: Slot, group: Group, own: int) -> Iterator[int]:
         """Its own point, and then those of the members that are furthest behind."""
         yield own
+        if not any(group.queues[: self._plan.needed]):
+            return
         now, spares = self._state.now, self._state.spares(group)
+        spares += [
+            each for each in group.present() if each not in spares and each.power > STRONGER * group.pace
+        ]
         is_spare = slot in spares
-        if not is_spare and any(spare.is_prompt(now) for spare in spares):
-            return  # it would have blocks to fetch, and they do not
-
-        # Fetching and checking can put its parity off for most of a job, and work behind that would be late.
-        owes_parity = any(run.point >= self._plan.needed for run in slot.products.values())
+        in_reserve = not is_spare and any(spare.is_prompt(now) for spare in spares)  # it has blocks to fetch
 
         def near_the_end(queue: deque[Stripe]) -> bool:
             return queue[min(len(queue) - 1, -(-slot.threads // queue[0].size))].last_wave
 
         def behind(point: int) -> float:
             owner, queue = group.members[point], group.queues[point]
+            if in_reserve and (near_the_end(queue) or not self._plan.systematic):
+                return 0
             if not (owner and owner.takes_work(now)):
                 return size_of(queue)
             # A laggard is tried where the job can afford it, or it could never show that it has recovered.
@@ -201,18 +248,39 @@ class Products:
                 or owner.outranked > slot.outranked
             ):
                 return size_of(queue)
-            if queue[0].last_wave or not is_spare or owes_parity:
+            if not is_spare and near_the_end(queue):
                 return 0
-            return size_of(queue) + owner.queued - self._state.spare_slowness * (slot.queued + queue[0].size)
+            its_end = (size_of(queue) + owner.queued) / owner.power
+            if queue[0].last_wave:
+                return its_end * self._saves_a_round(slot, group, spares, point)
+            slowness = 1 + (self._state.spare_slowness - 1) * min(1, group.pace / slot.power)
+            slowness = slowness if is_spare else 1 + 2 * BLOCK_FETCH
+            return its_end - slowness * (slot.queued + queue[0].size) / slot.power
 
         scores = {point: behind(point) for point in range(self._plan.needed) if group.queues[point]}
         yield from (point for point in sorted(scores, key=lambda point: -scores[point]) if scores[point] > 0)
+
+    def _saves_a_round(self, slot: Slot, group: Group, spares: list[Slot], point: int) -> bool:
+        """Whether the spares can take the grid's whole last round, and this one the point's next batch.
+
+        If not, their time is better spent on parity.
+        """
+        grid = zip(group.members, group.queues[: self._plan.needed], strict=False)
+        loads = {owner: size_of(queue) + owner.queued for owner, queue in grid if owner}
+        sooner = max((math.ceil(load / owner.threads) - 1) / owner.speed for owner, load in loads.items())
+
+        def room(worker: Slot) -> int:
+            return int(sooner * worker.speed + 0.01) * worker.threads - loads.get(worker, worker.queued)
+
+        owner, excess = group.members[point], sum(max(0, -room(each)) for each in loads)
+        helps = owner is not None and room(owner) < 0 and room(slot) >= group.queues[point][0].size
+        return helps and excess <= sum(max(0, room(each)) for each in spares) and self._plan.systematic
 
     def _attempts(self, stripe: Stripe, point: int) -> int:
         return sum(run.slot.up and run.state is not RunState.DROPPED for run in stripe.replies[point])
 
     def _substitute(self, stripe: Stripe, point: int) -> Slot | None:
-        """Best is a prompt worker that has the blocks already."""
+        """Best is the prompt worker that would have it soonest, and so one that has the blocks already."""
         state, group = self._state, stripe.group
         busy = {run.slot for run in stripe.replies[point] if run.state is not RunState.DROPPED}
         failed = {slot for tile in stripe.tiles.values() for slot in tile.failures}
@@ -233,10 +301,24 @@ class Products:
             lagging, cold = not slot.is_prompt(state.now), slot.outranked and slot not in warm
             return blocked, slot in failed, lagging, slot.outranked, cold, slot.queued
 
-        for tier in warm, members:
-            free = (slot for slot in able(tier) if not (slot.outranked or slot in failed))
-            if prompt := [slot for slot in free if slot.is_prompt(state.now)]:
-                return min(prompt, key=lambda slot: slot.queued)
+        def rounds(slot: Slot) -> float:
+            """What it has in hand counts only at the end. Until then, others make up for the delay."""
+            own = math.ceil(stripe.size / slot.threads) * (1 + BLOCK_FETCH * (slot not in warm))
+            # A parity that began with the lost product may be the quicker way by now.
+            parity = [run.issued_at for run in slot.products.values() if run.in_idle_time]
+            at_parity = bool(parity) + any(
+                at <= run.issued_at for at in parity for run in stripe.replies[point]
+            )
+            return (own + ending * (slot.queued // slot.threads) + at_parity) / slot.speed
+
+        # A textbook code's other replies wait for this one, and may be lost too if that takes long.
+        ending = not (self._plan.systematic and group and any(group.queues[: self._plan.needed]))
+        free = (slot for slot in able(members) if not (slot.outranked or slot in failed))
+        if prompt := [slot for slot in free if slot.is_prompt(state.now)]:
+            best = min(prompt, key=lambda slot: (rounds(slot), slot.queued))
+            if rounds(best) > math.ceil(stripe.size / best.threads) * (1 + 2 * BLOCK_FETCH):
+                return state.idle_outsider(in_turn) or best
+            return best
         others = list(able(state.slots))
         if not others and (worker := next(filter(in_turn, state.reserve), None)):
             return state.recruit(worker)
@@ -251,6 +333,8 @@ class Products:
         )
         attempt = sum(not run.dependable for run in runs)
         runs.append(state.issue(Run(task, slot, stripe, attempt), can_wait=priority == ORDINARY))
+        if runs[-1].in_idle_time:
+            state.start(runs[-1])
         self._start_next(slot)
 
     def _start_next(self, slot: Slot) -> None:

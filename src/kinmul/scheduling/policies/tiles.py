@@ -3,13 +3,13 @@
 These tasks are handed out together with the products that they follow, and fetch what they need as soon as it
 exists. So a tile goes from step to step among the workers, and the coordinator hears only of the check.
 
-In a group's last wave every tile has two checkers, and a spare is ready to decode it from its parity and the
-other replies. Whichever way is first verified counts, so no one worker is waited for.
+A tile that has no reply of its own is decoded as soon as pq others are there. Whichever way is first verified
+counts.
 """
 
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
-from itertools import chain
+from itertools import chain, islice
 
 from kinmul.planning.costs import connecting_s
 from kinmul.planning.pool import WorkerView
@@ -19,7 +19,7 @@ from kinmul.scheduling.verdicts import Verdicts
 
 MOST_AT_ONCE = 4  # decoders of a tile, or checkers of one attempt at it, not counting workers that are down
 OTHER_BLOCK = 8  # tiles more that a spare must have, before the other spare fetches a block in its place
-RELIEF_CHECKS = 4  # that each thread of an idle member takes on at once
+MOST_COMPARED = 24  # workers, for one task. A job may have a thousand
 SILENCE_S = 3.0  # after which a task gives up on a worker that it fetches from
 
 
@@ -41,37 +41,6 @@ class Tiles:
                 self._start_ready(candidate)
         return staffed
 
-    def relieve_checkers(self, waited_s: float) -> None:
-        """Members with nothing left to multiply also check the tiles that have waited so long for a check.
-
-        A spare has more to fetch than the grid, so in a cold job its checks would end long after the
-        products. It works from the front of its queue, and the others from the back.
-        """
-        state = self._state
-        for group in state.groups if self._plan.systematic else ():
-            members = group.present()
-            idle = [each for each in members if each.is_prompt(state.now) and not each.products]
-            checks = [run for each in members if idle for run in each.tile_tasks.values()]
-            for run in sorted(checks, key=lambda run: (run.stripe.last_wave, -run.task.id)):
-                if isinstance(run.task, Check) and run.since is not None and state.now > run.since + waited_s:
-                    self._relieve(run, run.stripe.tiles[run.task.tile], idle)
-
-    def _relieve(self, check: Run, tile: Tile, idle: list[Slot]) -> None:
-        candidate = next((each for each in tile.candidates if check in each.reviews), None)
-        if not (candidate and tile.point is not None and candidate.maker.available) or candidate.failed_by:
-            return
-        if len(candidate.reviews) > 1 + check.stripe.last_wave:
-            return
-        free = [
-            slot
-            for slot in idle
-            if slot.reviewing < RELIEF_CHECKS * slot.threads
-            and self._block_of(slot.point or 0) == self._block_of(tile.point)
-        ]
-        if slot := self._independent(free, tile, candidate):
-            candidate.reviews.append(self._review(slot, check.stripe, tile, candidate))
-            self._start_ready(candidate)
-
     def discard(self, tile: Tile, candidate: Candidate) -> None:
         """A raw reply outlives this, since other tiles may be decoded from it."""
         tile.candidates.remove(candidate)
@@ -84,7 +53,7 @@ class Tiles:
 
     def verdicts_on(self, maker: Run, *others: Slot) -> Verdicts:
         suspects = [maker.slot, *(run.slot for run in maker.needs), *others]
-        return Verdicts(suspects, on_one_machine=self._state.on_one_machine)
+        return Verdicts(suspects, self._state.topology)
 
     def _answers(self, stripe: Stripe) -> list[Run]:
         """A finished reply for each point that has one, if those are enough to decode."""
@@ -121,37 +90,23 @@ class Tiles:
         if self._plan.systematic and not stripe.last_wave:
             return True
         makers = [candidate.maker for candidate in tile.candidates]
-        decoders = [run for run in makers if isinstance(run.task, Decode)]
+        decoders = [run for run in makers if sum(each.dependable for each in run.needs) >= self._plan.needed]
         more = stripe.hangs[Decode] * (not self._plan.systematic)
         places = MOST_AT_ONCE + more - sum(run.slot.up for run in decoders)
         if any(run.available for run in makers) or places <= 0:
             return True
-        if self._plan.systematic:
-            if not any(run.dependable for run in decoders):
-                self._decode_from_parity(stripe, tile, answered, decoders)
-            return True
-        wanted = (2 if stripe.last_wave else 1) + more - sum(run.dependable for run in decoders)
+        wanted = 1 + more - sum(run.dependable for run in decoders)
         for _ in range(wanted if answered else 0):
             if (slot := self._decoder(stripe, tile, answered, decoders)) is None:
-                return any(run.dependable for run in decoders)
-            replies = answered + self._expected(stripe) if stripe.last_wave else answered
+                return self._plan.systematic or any(run.dependable for run in decoders)
+            replies = answered + self._expected(stripe, tile) if stripe.last_wave else answered
             decoders.append(self._decode(slot, stripe, tile, replies, len(decoders)))
         return True
 
-    def _expected(self, stripe: Stripe) -> list[Run]:
+    def _expected(self, stripe: Stripe, tile: Tile) -> list[Run]:
         """Replies that are still being made. A decoder takes them if a worker stalls after it has replied."""
-        return [run for run in map(stripe.best_reply, sorted(stripe.replies)) if run and not run.available]
-
-    def _decode_from_parity(
-        self, stripe: Stripe, tile: Tile, answered: list[Run], decoders: list[Run]
-    ) -> None:
-        """A spare decodes, from pq replies that are there or else from those that are expected."""
-        needed, points = self._plan.needed, sorted(stripe.replies.keys() - {tile.point})
-        replies = answered or [run for point in points if (run := stripe.best_reply(point))]
-        replies = replies[:needed]
-        is_new = len(replies) == needed and not any(run.needs == tuple(replies) for run in decoders)
-        if is_new and replies[-1].point >= needed and self._state.has_room_for_tile_task(replies[-1].slot):
-            self._decode(replies[-1].slot, stripe, tile, replies, len(decoders))
+        replies = map(stripe.best_reply, sorted(stripe.replies.keys() - {tile.point}))
+        return [run for run in replies if run and not run.available]
 
     def _decoder(self, stripe: Stripe, tile: Tile, answered: list[Run], decoders: list[Run]) -> Slot | None:
         """A worker that has replied is a suspect anyway, so choosing one leaves more machines to check."""
@@ -163,7 +118,9 @@ class Tiles:
 
         repliers = [run.slot for run in answered[: self._plan.needed]]
         turn = tile.index % len(repliers)
-        for tier in repliers[turn:] + repliers[:turn], state.slots:
+        # A reducer may need the tile's blocks, which a grid's spares have.
+        warm = [run.slot for run in answered if self._plan.systematic and run.point >= self._plan.needed]
+        for tier in warm[:1], warm, repliers[turn:] + repliers[:turn], state.slots:
             if slot := self._least_busy(tile, able(tier), prompt=True):
                 return slot
         if slot := self._least_busy(tile, able(state.slots), prompt=False):
@@ -205,33 +162,27 @@ class Tiles:
         )
         run = self._state.issue(Run(task, slot, stripe, attempt, needs=tuple(replies)))
         tile.candidates.append(Candidate(run, self.verdicts_on(run)))
+        for reply in chain(*stripe.replies.values()) if self._plan.systematic else ():
+            if reply.state is not RunState.FINISHED and not reply.in_idle_time:
+                tile.failures[reply.slot] += 1  # parity has overtaken it, so it is asked last to check
         return run
 
     def _add_reviewers(self, stripe: Stripe, tile: Tile, candidate: Candidate) -> bool:
         maker, verdicts = candidate.maker, candidate.verdicts
         # Until a decoder has said which replies it used, it may be unknown who the suspects are.
-        if not (maker.dependable if self._plan.systematic else maker.available):
+        if not (maker.available if isinstance(maker.task, Decode) else maker.dependable):
             return True
-        # A decode that may never be needed is not worth sending anybody for blocks.
-        near_only = isinstance(maker.task, Decode) and not maker.available
         more = stripe.hangs[Audit if candidate.failed_by else Check] * maker.available
-        if not (more or candidate.failed_by) and _is_covered(candidate, 1 + (stripe.last_wave > near_only)):
+        if not (more or candidate.failed_by) and _is_covered(candidate):
             return True
         while sum(run.slot.up for run in candidate.reviews) < MOST_AT_ONCE + more:
             on_time = [run.slot for run in candidate.reviews if run.dependable]
             if not verdicts.could_be_settled_by(on_time):
-                slot = self._near(stripe, tile, candidate) or (
-                    None if near_only else self._far(stripe, tile, candidate)
-                )
+                slot = self._near(stripe, tile, candidate) or self._far(stripe, tile, candidate)
                 if slot is None:
-                    return near_only
+                    return False
             elif len(on_time) <= more and more:
                 if (slot := self._far(stripe, tile, candidate)) is None:
-                    return True
-            elif stripe.last_wave and len(on_time) == 1 and not (candidate.failed_by or near_only):
-                if (
-                    slot := self._near(stripe, tile, candidate) or self._second(stripe, tile, candidate)
-                ) is None:
                     return True
             else:
                 return True
@@ -247,15 +198,9 @@ class Tiles:
             members = [*members, owner]
         return self._independent(members, tile, candidate)
 
-    def _second(self, stripe: Stripe, tile: Tile, candidate: Candidate) -> Slot | None:
-        """Where a textbook code's spares have replied, it is the others that are independent."""
-        if self._plan.systematic or not stripe.group:
-            return None
-        return self._independent(stripe.group.present(), tile, candidate)
-
     def _independent(self, slots: list[Slot], tile: Tile, candidate: Candidate) -> Slot | None:
         asked = {run.slot for run in candidate.reviews}
-        eligible = (slot for slot in slots if slot not in asked and _suits(tile, candidate, slot))
+        eligible = (slot for slot in slots if slot not in asked and self._suits(tile, candidate, slot))
         prompt = [slot for slot in eligible if slot.is_prompt(self._state.now)]
         in_turn = filter(self._reviewers_in_turn(candidate), prompt) if prompt else ()
         return self._least_busy(tile, in_turn, prompt=True)
@@ -271,6 +216,8 @@ class Tiles:
             stripe.group.present() if stripe.group else [], key=lambda s: not self._shares_block(s, tile)
         )
         outsiders = [slot for slot in state.slots if slot.group is None]
+        # The groups that follow the maker's are on the same machines, which have most of its blocks.
+        others = state.slots[candidate.maker.slot.index :] + state.slots[: candidate.maker.slot.index]
         in_turn = self._reviewers_in_turn(candidate)
 
         def unheard(worker: Slot | WorkerView) -> bool:
@@ -278,14 +225,18 @@ class Tiles:
 
         rules: list[tuple[Callable[[Slot | WorkerView], bool], bool]]
         rules = [
-            (partial(_suits, tile, candidate), True),
-            (partial(_suits, tile, candidate), False),
+            (partial(self._suits, tile, candidate), True),
+            (partial(self._suits, tile, candidate), False),
+            (partial(_may_check, tile, candidate), True),
             (verdicts.is_independent, False),
             (unheard, True),
             (unheard, False),
         ]
+        raw = (each.maker for each in tile.candidates if not each.maker.needs)
+        if state.several_racks and candidate.maker.needs and any(run.dependable for run in raw):
+            del rules[2:]  # the raw tile is on time, and need not wait for the archive
         for eligible, prompt in rules:
-            for tier in neighbours[:2] if self._plan.systematic else [], neighbours, outsiders, state.slots:
+            for tier in neighbours[:2] if self._plan.systematic else [], neighbours, outsiders, others:
                 if slot := self._least_busy(
                     tile, (s for s in tier if s not in asked and eligible(s) and in_turn(s)), prompt=prompt
                 ):
@@ -293,6 +244,10 @@ class Tiles:
             if prompt and (worker := next(filter(eligible, filter(in_turn, state.reserve)), None)):
                 return state.recruit(worker)
         return None
+
+    def _suits(self, tile: Tile, candidate: Candidate, worker: Slot | WorkerView) -> bool:
+        """A checker holds the second copy. If that is in the maker's rack, the job waits for the archive."""
+        return _may_check(tile, candidate, worker) and self._state.outlasts(worker, candidate.maker.slot)
 
     def _shares_block(self, slot: Slot, tile: Tile) -> bool:
         """Whether this grid worker has one of the tile's two blocks, and did not make it."""
@@ -303,10 +258,13 @@ class Tiles:
 
     def _least_busy(self, tile: Tile, slots: Iterable[Slot], *, prompt: bool) -> Slot | None:
         now = self._state.now
-        able = (
-            s for s in slots if (s.is_prompt(now) and s not in tile.failures if prompt else s.takes_work(now))
+        able: Iterator[Slot] = (
+            s
+            for s in slots
+            if (s.is_prompt(now) and not (s.failing or s in tile.failures) if prompt else s.takes_work(now))
         )
         able = (slot for slot in able if self._state.has_room_for_tile_task(slot))
+        able = islice(able, MOST_COMPARED)
         return min(able, key=lambda s: (tile.failures[s], self._burden(s, tile), s.reviewed), default=None)
 
     def _burden(self, slot: Slot, tile: Tile) -> int:
@@ -353,16 +311,15 @@ class Tiles:
                 self._state.start(run, 1 if kept_up else run.stripe.size)
 
 
-def _is_covered(candidate: Candidate, wanted: int) -> bool:
-    """The usual case, told quickly: a dependable maker has enough independent checkers, and none is late."""
+def _is_covered(candidate: Candidate) -> bool:
+    """The usual case, told quickly: a dependable maker has an independent checker that is not late."""
     for run in candidate.reviews:
-        wanted -= (
-            run.state is not RunState.LATE and run.slot.up and candidate.verdicts.is_independent(run.slot)
-        )
-    return wanted <= 0
+        if run.state is not RunState.LATE and run.slot.up and candidate.verdicts.is_independent(run.slot):
+            return True
+    return False
 
 
-def _suits(tile: Tile, candidate: Candidate, worker: Slot | WorkerView) -> bool:
+def _may_check(tile: Tile, candidate: Candidate, worker: Slot | WorkerView) -> bool:
     """Independent, and able to reach the maker. Sides are only hints, so they count until a task fails."""
     reaches = worker.side == candidate.maker.slot.side or tile.setbacks > 0
     return reaches and candidate.verdicts.is_independent(worker)

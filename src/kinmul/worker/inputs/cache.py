@@ -92,26 +92,26 @@ class DiskCache:
 
     def __init__(self, directory: Path, limit: int, neighbours: Callable[[], Iterable[Path]] = tuple) -> None:
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        self._directory = directory
+        self.directory = directory
         self._find_neighbours = neighbours
-        self._neighbours = list(neighbours())
+        self.neighbours = list(neighbours())
         self._files: Recent[str, bool] = Recent(limit, self._remove)
         for entry in sorted(os.scandir(directory), key=lambda entry: entry.stat().st_mtime):
             self._files.put(entry.name, True, entry.stat().st_size, entry.stat().st_mtime)
 
     def expire(self, age_s: float) -> None:
         self._files.expire(age_s)
-        self._neighbours = list(self._find_neighbours())
+        self.neighbours = list(self._find_neighbours())
 
     @property
     def is_shared(self) -> bool:
-        return bool(self._neighbours)
+        return bool(self.neighbours)
 
     def shrink(self, size: int) -> bool:
         return self._files.shrink(size)
 
     def has(self, digest: str) -> bool:
-        return bool(self._files.get(digest)) or any(self._link(each, digest) for each in self._neighbours)
+        return bool(self._files.get(digest)) or any(self._link(each, digest) for each in self.neighbours)
 
     def read(self, digest: str) -> Bytes | None:
         """The packed bytes, from whichever form is here."""
@@ -128,7 +128,7 @@ class DiskCache:
     def read_unchecked(self, name: str) -> bytes | None:
         """For a peer, which checks what it gets."""
         try:
-            return (self._directory / name).read_bytes() if self.has(name) else None
+            return (self.directory / name).read_bytes() if self.has(name) else None
         except OSError:
             self._discard(name)
             return None
@@ -137,8 +137,8 @@ class DiskCache:
         """A full disk only means that the chunk will be fetched again."""
         draft = f"{digest}.{threading.get_ident()}"  # a neighbour must not find half a file
         try:
-            (self._directory / draft).write_bytes(data)
-            (self._directory / draft).replace(self._directory / digest)
+            (self.directory / draft).write_bytes(data)
+            (self.directory / draft).replace(self.directory / digest)
         except OSError:
             self._remove(draft)
         else:
@@ -147,8 +147,8 @@ class DiskCache:
     def _link(self, neighbour: Path, digest: str) -> bool:
         try:
             # Most calls miss, and building two Paths would take longer than that.
-            os.link(f"{neighbour}/{digest}", f"{self._directory}/{digest}")
-            self._files.put(digest, True, (self._directory / digest).stat().st_size)
+            os.link(f"{neighbour}/{digest}", f"{self.directory}/{digest}")
+            self._files.put(digest, True, (self.directory / digest).stat().st_size)
         except OSError:
             return False
         return True
@@ -159,4 +159,4 @@ class DiskCache:
 
     def _remove(self, digest: str) -> None:
         with contextlib.suppress(OSError):
-            (self._directory / digest).unlink()
+            (self.directory / digest).unlink()

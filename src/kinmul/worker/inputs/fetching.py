@@ -1,23 +1,29 @@
 """Fetching one input chunk along its route, past peers that are frozen or merely slow."""
 
 import asyncio
+import contextlib
 import time
+from collections.abc import Callable
 
 from kinmul.data import chunks
 from kinmul.errors import Corrupt
-from kinmul.net.policy import Attempt, Declined
+from kinmul.net.policy import Attempt, Declined, Unreachable
 from kinmul.pool.spreading import Route
+from kinmul.protocol.tasks import Address
 from kinmul.store import keys
 from kinmul.store.client import Store
 from kinmul.worker.peers import COMING_S, Peers, endpoint
 
 COMING_FOR_S = 5.0  # a peer that has said for this long that the chunk is coming counts as late
 SILENCE_S = 3.0  # a silent peer is passed after this long, even if the budget allows no backup
+LIKELIEST = 6  # of the workers that may have kept a chunk. The others are asked only if these have not
 TIMEOUT_S = 3600.0  # every source gives up by itself long before
 
 
 class Fetcher:
-    def __init__(self, peers: Peers, store: Store) -> None:
+    def __init__(self, peers: Peers, store: Store, near: Callable[[str], Route] = lambda _: ()) -> None:
+        """`near` gives the workers that may have kept a chunk, by its digest."""
+        self._near = near
         self._peers = peers
         self._store = store
 
@@ -26,7 +32,7 @@ class Fetcher:
 
         async def send(attempt: Attempt) -> chunks.Chunk:
             if attempt.slot == len(route):
-                return await self._from_store(cohort, digest)
+                return await self._kept(cohort, digest, route) or await self._from_store(cohort, digest)
             return await self._from_peer(attempt, cohort, digest)
 
         return await self._peers.chunks.call([*map(endpoint, route), "the store"], send, timeout_s=TIMEOUT_S)
@@ -40,6 +46,33 @@ class Fetcher:
         if chunk := await asyncio.to_thread(chunks.expand, data, digest):
             return chunk
         raise Declined("sent a chunk that fails its hash")
+
+    async def _kept(self, cohort: str, digest: str, asked: Route) -> chunks.Chunk | None:
+        """From a worker that has it already. None is waited for, since it may be waiting for this one."""
+        near = [each for each in self._near(digest) if not (each in asked or self._peers.is_cooling(each))]
+        for some in near[:LIKELIEST], near[LIKELIEST:]:
+            if keeper := await self._keeper(some, digest):
+                with contextlib.suppress(Unreachable):
+                    silence_s = COMING_S + 2 * self._peers.chunks.hedge_delay_s
+                    data = await self._peers.chunk(
+                        Attempt(endpoint(keeper)), cohort, digest, silence_s, False
+                    )
+                    if data and (chunk := await asyncio.to_thread(chunks.expand, data, digest)):
+                        return chunk
+        return None
+
+    async def _keeper(self, peers: list[Address], digest: str) -> Address | None:
+        """The first to say that it has this chunk."""
+        asked = [asyncio.create_task(self._peers.keeps(peer, digest)) for peer in peers]
+        try:
+            with contextlib.suppress(TimeoutError):
+                for answer in asyncio.as_completed(asked, timeout=self._peers.chunks.hedge_delay_s):
+                    if keeper := await answer:
+                        return keeper
+            return None
+        finally:
+            for task in asked:
+                task.cancel()
 
     async def _from_store(self, cohort: str, digest: str) -> chunks.Chunk:
         try:

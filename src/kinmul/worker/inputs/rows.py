@@ -6,8 +6,10 @@ import itertools
 import random
 import threading
 import time
-from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from bisect import bisect_left
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass, replace
+from functools import partial
 
 import numpy as np
 from xxhash import xxh3_64_intdigest
@@ -18,18 +20,24 @@ from kinmul.data.chunks import Bytes, Chunk
 from kinmul.errors import KinmulError, Unavailable
 from kinmul.planning.plan import CohortFacts
 from kinmul.pool.spreading import Homes, Route, Routes
+from kinmul.protocol.numbers import Numbers
 from kinmul.protocol.tasks import Address
 from kinmul.store.client import Store
 from kinmul.worker.drills import Drill
-from kinmul.worker.inputs.cache import DiskCache, stored_name
+from kinmul.worker.inputs import spans as marker_spans
+from kinmul.worker.inputs.cache import DiskCache, Recent, stored_name
 from kinmul.worker.inputs.chunk_memory import ChunkMemory, Remembered
 from kinmul.worker.inputs.fetching import Fetcher
+from kinmul.worker.inputs.neighbours import Neighbours
+from kinmul.worker.inputs.views import Recipe
 from kinmul.worker.peers import Peers
 from kinmul.worker.resources.turns import Demand, Effort, Gate, Threads
 
 GIVE_WAY_S = 5.0  # for so long at most, a task puts off its fetching for more urgent jobs
 TRANSFERS = 6  # at once: enough to fill the link while one of them waits for a frozen peer
 OFFER_PAUSES_S = (0, 1, 2, 4, 8, 16, 32)  # a home that misses all offers fetches the chunk when it is asked
+
+RowReader = Callable[[Iterable[range]], Rows]  # as `Input.rows`, of chunks that have been loaded
 
 
 @dataclass(frozen=True)
@@ -39,6 +47,7 @@ class Input:
     cohort: CohortFacts
     digests: Sequence[str]
     routes: Routes
+    made_from: "tuple[Input, Recipe] | None" = None  # if it is a view
 
     def chunks_of(self, spans: Iterable[range]) -> list[int]:
         step, samples = chunks.chunk_rows(self.cohort.markers), self.cohort.samples
@@ -55,6 +64,19 @@ class Input:
                 parts.append(loaded[index][max(0, span.start - index * step) : span.stop - index * step])
             if span.stop > self.cohort.samples:
                 parts.append(span.stop - max(span.start, self.cohort.samples))
+        return parts
+
+    def joined_rows(self, spans: Iterable[range], indices: Sequence[int], joined: Packed) -> Rows:
+        """As `rows`, from these chunks end to end."""
+        step = chunks.chunk_rows(self.cohort.markers)
+        parts: list[Packed | int] = []
+        for span in spans:
+            if real := len(range(self.cohort.samples)[span.start : span.stop]):
+                parts.append(
+                    joined[bisect_left(indices, span.start // step) * step + span.start % step :][:real]
+                )
+            if real < len(span):
+                parts.append(len(span) - real)
         return parts
 
 
@@ -74,42 +96,66 @@ class Inputs:
         self._demand = demand or Demand(1)
         self._disk = disk
         self.memory = ChunkMemory(disk, memory_bytes, borrowed_bytes)
+        self._checksums: Recent[tuple[str, int], marker_spans.Checksums] = Recent(memory_bytes // 8)
+        self._indexes: Recent[str, list[str]] = Recent(memory_bytes // 32)  # as they are when parsed
+        self._bands: Recent[tuple[object, ...], marker_spans.Band] = Recent(memory_bytes // 16)
         self._peers = peers
-        self._fetcher = Fetcher(peers, store)
+        self._neighbours = Neighbours(disk)
+        self._fetcher = Fetcher(peers, store, lambda digest: self.homes.near(name, digest))
         self._drill = Drill()
         self._threads = Threads(3, niceness=0)
         self._transfers = Gate(TRANSFERS)
         self._arriving: dict[str, asyncio.Task[Chunk]] = {}
         self._reading = [threading.Lock() for _ in range(64)]  # by the digest's first digits
+        self._making = [asyncio.Lock() for _ in self._reading]
+        self._noting = [asyncio.Lock() for _ in self._reading]
         self._wanted: set[str] = set()  # of those that are arriving, the ones that a task here will use
         self._offers: set[asyncio.Task[None]] = set()
 
     async def open(self, cohort: CohortFacts) -> Input:
         count = chunks.chunk_count(cohort.samples, cohort.markers)
         index = await self._get(cohort.id, cohort.digest, Routes(self.homes, self._name, count))
-        digests = chunks.read_index(index)
-        return Input(cohort, digests, Routes(self.homes, self._name, count, digests))
+        if (digests := self._indexes.get(cohort.digest)) is None:
+            self._indexes.put(cohort.digest, digests := chunks.read_index(index), 4 * len(index))
+        source = Input(cohort, digests, Routes(self.homes, self._name, count, digests))
+        if not (view := cohort.view):
+            return source
+        parent, choice = await self.open(view.parent), await self.whole(source, view.choice)
+        return replace(source, made_from=(parent, Recipe(cohort, view.parent, choice)))
 
     async def prefetch(self, source: Input, indices: Sequence[int], effort: Effort) -> None:
         """Brings chunks to this machine. Those of a more urgent task go first, and then of an earlier one."""
-        absent = [digest for index in indices if not self._has(digest := source.digests[index])]
+        absent = [index for index in indices if not self.has(source.digests[index])]
+        if source.made_from:
+            parent, recipe = source.made_from
+            return await self.prefetch(
+                parent, list({i for each in absent for i in recipe.parts_of(each)}), effort
+            )
         random.shuffle(absent)  # or everybody would be at the same few homes at once
 
         latest = time.monotonic() + GIVE_WAY_S
 
-        async def bring(digest: str) -> None:
-            while not (digest in self._arriving or self._has(digest)):
+        async def bring(index: int) -> None:
+            cohort, digest = source.cohort.stored_under(index), source.digests[index]
+            patient = True
+            while not (digest in self._arriving or self.has(digest)):
                 await self._demand.give_way(effort.rank, latest - time.monotonic())
                 async with self._transfers.turn(effort.rank, size=1 / 2):  # so an urgent job need not wait
-                    if digest in self._arriving or self._has(digest):
+                    if digest in self._arriving or self.has(digest):
                         break
-                    if time.monotonic() >= latest or not self._demand.holds_back(effort.rank):
-                        await self._get(source.cohort.id, digest, source.routes)
+                    notice = patient and self._neighbours.notice_of(digest)
+                    if not notice and (
+                        time.monotonic() >= latest or not self._demand.holds_back(effort.rank)
+                    ):
+                        with self._neighbours.fetching(digest):
+                            await self._get(cohort, digest, source.routes)
                         break
+                if notice:
+                    patient = await self._neighbours.wait_for(notice)
             if digest in self._arriving:  # for another task, so waiting for it takes no turn
-                await self._get(source.cohort.id, digest, source.routes)
+                await self._get(cohort, digest, source.routes)
 
-        tasks = [asyncio.create_task(bring(digest)) for digest in absent]
+        tasks = [asyncio.create_task(bring(index)) for index in absent]
         try:
             await asyncio.gather(*tasks)
         finally:
@@ -121,12 +167,57 @@ class Inputs:
         found = [self._recall(digest) for digest in digests]
         if any(data is None for data in found):
             found = await self._threads.run(effort, lambda: [self._read(digest) for digest in digests])
-        width = chunks.row_bytes(source.cohort.markers)
-        loaded = {}
-        for index, digest, data in zip(indices, digests, found, strict=True):
-            data = data or await self._get(source.cohort.id, digest, source.routes)
-            loaded[index] = self._drill.read(np.frombuffer(data, np.uint8).reshape(-1, width))
-        return loaded
+        return {
+            index: self._drill.read(await self._chunk(source, index, data))
+            for index, data in zip(indices, found, strict=True)
+        }
+
+    async def load_rows(
+        self, source: Input, indices: Sequence[int], markers: range, effort: Effort, threads: Threads
+    ) -> RowReader:
+        """The rows of these chunks, at all markers or at one span of them."""
+        if len(markers) == source.cohort.markers:
+            return partial(source.rows, loaded=await self.load(source, indices, effort))
+        joined = await self.load_span(source, indices, markers, effort, threads)
+        return partial(source.joined_rows, indices=indices, joined=joined)
+
+    async def load_span(
+        self, source: Input, indices: Sequence[int], markers: range, effort: Effort, threads: Threads
+    ) -> Packed:
+        """A copy of one span of these chunks' markers, with the chunks end to end. It needs no `verify`."""
+        width, step = chunks.row_bytes(source.cohort.markers), chunks.chunk_rows(source.cohort.markers)
+
+        def put_on_disk(index: int, whole: Packed, again: bool) -> marker_spans.Checksums:
+            checksums, digest = marker_spans.checksums_of(whole), source.digests[index]
+            self.verify(source, {index: whole})
+            if again or not self._disk.has(digest):
+                self._disk.write(digest, whole.ravel().data)
+            self._checksums.put((digest, width), checksums, checksums.nbytes + 500)
+            if self._disk.has(digest):
+                self.memory.discard(digest)
+            return checksums
+
+        if not indices:
+            return np.empty((0, chunks.row_bytes(len(markers))), np.uint8)
+        if not (band := self._bands.get(key := (source.cohort.digest, *indices))):
+            known = {}
+            for index in random.sample(indices, len(indices)):  # tasks that start together share the work
+                async with self._noting[index % len(self._noting)]:
+                    if (checksums := self._checksums.get((source.digests[index], width))) is None:
+                        whole = await self._chunk(source, index)
+                        checksums = await asyncio.to_thread(put_on_disk, index, whole, False)
+                known[index] = source.digests[index], checksums
+            self._bands.put(
+                key,
+                band := marker_spans.Band(self._disk, [known[index] for index in indices], width),
+                band.size,
+            )
+        joined, unread = await threads.run(effort, partial(band.read, markers))
+        for at in unread:  # evicted or rotten, or the disk is full
+            whole = await self._chunk(source, indices[at])
+            joined[at * step : (at + 1) * step] = whole[:, marker_spans.columns_of(markers)]
+            await threads.run(effort, partial(put_on_disk, indices[at], whole, True))
+        return self._drill.read(joined)
 
     async def whole(self, source: Input, digest: str) -> Bytes:
         """An object that is stored with a cohort and is not one of its chunks. Every worker will want it."""
@@ -158,6 +249,8 @@ class Inputs:
         """Nobody tells a worker that a cohort was deleted, so it keeps none that is not in use."""
         self.memory.expire(age_s)
         self._disk.expire(age_s)
+        for kept in self._checksums, self._bands, self._indexes:
+            kept.expire(age_s)
 
     async def keep(self, digest: str, packed: Bytes) -> None:
         """For this worker's own use."""
@@ -184,7 +277,7 @@ class Inputs:
 
     async def answer(self, cohort: str, digest: str, wait_s: float) -> Bytes | None:
         """A chunk for another worker, as it is stored, or None while it is on its way here."""
-        if self._has(digest) and (stored := await asyncio.to_thread(self._read_stored, digest)):
+        if self.has(digest) and (stored := await asyncio.to_thread(self._read_stored, digest)):
             return stored
         self._fetch(cohort, digest, self.homes.above(self._name, digest), use=False, serve=True)
         arrival = self._arriving[digest]
@@ -202,7 +295,40 @@ class Inputs:
         self._fetch(cohort, digest, routes.to(digest), use=False, serve=True)
         return (await asyncio.shield(self._arriving[digest])).packed
 
-    def _has(self, digest: str) -> bool:
+    async def _chunk(self, source: Input, index: int, data: Bytes | None = None) -> Packed:
+        if source.made_from:
+            data = data or await self._make(source, index, *source.made_from)
+        data = data or await self._get(
+            source.cohort.stored_under(index), source.digests[index], source.routes
+        )
+        return np.frombuffer(data, np.uint8).reshape(-1, chunks.row_bytes(source.cohort.markers))
+
+    async def _make(self, view: Input, index: int, parent: Input, recipe: Recipe) -> Bytes:
+        """A chunk of a view. It is kept only in memory, since making it takes no longer than reading it."""
+        digest, parts = view.digests[index], list[Packed]()
+
+        def take(number: int, whole: Packed, places: Numbers) -> None:
+            self.verify(parent, {number: whole})
+            parts.append(recipe.take(whole if len(places) == len(whole) else whole[places]))
+
+        def join() -> Bytes:
+            if chunks.digest(made := b"".join(part.data for part in parts)) != digest:
+                raise KinmulError(
+                    f"view {view.cohort.id} does not follow from its parent; delete it, and filter again"
+                )
+            self.memory.remember(digest, made)
+            return made
+
+        async with self._making[int(digest[:4], 16) % len(self._making)]:
+            if data := self._recall(digest) or (
+                self.has(digest) and await asyncio.to_thread(self._read, digest)
+            ):
+                return data
+            for number, places in recipe.parts_of(index).items():
+                await asyncio.to_thread(take, number, await self._chunk(parent, number), places)
+            return await asyncio.to_thread(join)
+
+    def has(self, digest: str) -> bool:
         return self._disk.has(digest) or bool(self.memory.get(digest)) or self._disk.has(stored_name(digest))
 
     def _read(self, digest: str) -> Bytes | None:
@@ -226,9 +352,7 @@ class Inputs:
         return known.data if known else None
 
     async def _get(self, cohort: str, digest: str, routes: Routes) -> Bytes:
-        if data := self._recall(digest) or (
-            self._has(digest) and await asyncio.to_thread(self._read, digest)
-        ):
+        if data := self._recall(digest) or (self.has(digest) and await asyncio.to_thread(self._read, digest)):
             return data
         self._fetch(cohort, digest, routes.to(digest), use=True, serve=routes.is_home(digest))
         # Shielded, since other tasks and other workers may be waiting for the same chunk.

@@ -6,21 +6,23 @@ No answer from here is believed until another machine has given the same (`coord
 import asyncio
 import time
 from collections.abc import AsyncIterator
-from functools import partial
+from functools import lru_cache, partial
 
 import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.arithmetic.kernel import Packed
 from kinmul.check import sums
-from kinmul.data import chunks
-from kinmul.data.packing import count_by_marker, take_markers
+from kinmul.data import chunk_counts, chunks
+from kinmul.data.packing import count_by_marker
+from kinmul.data.taking import MarkerTaker
 from kinmul.data.tallies import RowTallier
 from kinmul.errors import KinmulError
 from kinmul.planning.plan import CohortFacts
 from kinmul.protocol import count_sums, numbers, receipts
 from kinmul.protocol.tasks import CountCalls, Derive
 from kinmul.store import keys
+from kinmul.worker.inputs.views import by_chunk
 from kinmul.worker.resources.turns import Effort, Threads
 from kinmul.worker.tasks.context import Equipment
 
@@ -71,25 +73,28 @@ class Derivations:
         found = await asyncio.to_thread(count_sums.of_tallies, cohort.digest, weights, rows, tallies)
         return tallies.astype("<i8").tobytes() + found.to_bytes(count_sums.BYTES)
 
-    async def derive(self, request: Derive) -> bytes:
-        """The new chunk's digest and its receipt. It is staged only if another machine has said the same."""
+    async def derive(self, request: Derive, *, counted: bool = True) -> bytes:
+        """Makes a chunk, and stores it only if another machine has given the same answer."""
         parent, effort = request.parent, Effort(time.time())
         async with self._turns:
-            columns = numbers.expand(request.columns, numbers.MOST_MARKERS)
-            swapped = numbers.expand(request.swapped, len(columns))
-            parts = []
-            async for rows in self._rows(parent, request.rows, effort):
-                take = partial(take_markers, rows, parent.markers, columns, swapped)
-                parts.append(await self._threads.run(effort, take))
-            packed = np.concatenate(parts).tobytes()
-            digest, chosen = chunks.digest(packed), numbers.expand(request.rows, parent.samples)
-            markers = await asyncio.to_thread(
-                receipts.of_markers, parent.digest, parent.markers, columns, swapped
-            )
-            answer = f"{digest} {receipts.receipt(markers, request.index, chosen, digest)}".encode()
-            if answer in request.stage_if:
-                stored = await asyncio.to_thread(chunks.compress, packed, len(columns))
-                await self._equipment.store.put(keys.staged(request.upload, request.index), stored)
+            prepare = partial(_markers, parent.digest, parent.markers, request.columns, request.swapped)
+            taker, count, markers = await self._threads.run(effort, prepare)
+            parts = [
+                await self._threads.run(effort, partial(taker, rows))
+                async for rows in self._rows(parent, request.rows, effort)
+            ]
+
+            def describe() -> tuple[bytes, str, bytes]:
+                digest = chunks.digest(packed := b"".join(part.data for part in parts))
+                chosen = numbers.expand(request.rows, parent.samples)
+                words = [digest, receipts.receipt(markers, request.index, chosen, digest)]
+                words += map(str, chunk_counts.count(packed, count, digest) if counted else ())
+                return packed, digest, " ".join(words).encode()
+
+            packed, digest, answer = await self._threads.run(effort, describe)
+            if answer in request.store_if:
+                stored = await asyncio.to_thread(chunks.compress, packed, count, chunks.WORTHWHILE_SAVING)
+                await self._equipment.store.put(keys.cohort_chunk(request.upload, digest), stored, check=True)
             return answer
 
     def _count_twice(self, rows: Packed, markers: int) -> NDArray[np.int64]:
@@ -105,13 +110,23 @@ class Derivations:
     async def _rows(self, cohort: CohortFacts, chosen: bytes, effort: Effort) -> AsyncIterator[Packed]:
         """The chosen samples, which are in ascending order, from one of the cohort's chunks at a time."""
         inputs = self._equipment.inputs
-        homes, places = np.divmod(numbers.expand(chosen, cohort.samples), chunks.chunk_rows(cohort.markers))
-        source, indices = await inputs.open(cohort), np.unique(homes).tolist()
-        await inputs.prefetch(source, indices, effort)
-        for index in indices:
+        source, parts = (
+            await inputs.open(cohort),
+            by_chunk(numbers.expand(chosen, cohort.samples), cohort.markers),
+        )
+        await inputs.prefetch(source, list(parts), effort)
+        for index, places in parts.items():
             loaded = await inputs.load(source, [index], effort)
             inputs.verify(source, loaded)
-            yield loaded[index][places[homes == index]]
+            yield loaded[index][places]
+
+
+@lru_cache(maxsize=1)
+def _markers(parent: str, count: int, columns: bytes, swapped: bytes) -> tuple[MarkerTaker, int, str]:
+    """What all chunks of a cohort share: how to take its markers, their number, and their receipt."""
+    chosen = numbers.expand(columns, numbers.MOST_MARKERS)
+    turned = numbers.expand(swapped, len(chosen))
+    return MarkerTaker(count, chosen, turned), len(chosen), receipts.of_markers(parent, count, chosen, turned)
 
 
 async def _gathered(parts: AsyncIterator[Packed]) -> AsyncIterator[Packed]:

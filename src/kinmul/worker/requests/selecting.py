@@ -39,7 +39,9 @@ async def _read(equipment: Equipment, table: str, tile: TileAt) -> bytes | None:
         return data
     name, start = tile.object
     try:
-        data = await equipment.store.get_range(keys.table_tile(table, name), start, start + tile.size)
+        data = await equipment.store.get_range(
+            keys.table_tile(tile.source or table, name), start, start + tile.size
+        )
     except Corrupt:  # the reader will find the same, and have it repaired
         return None
     return data if digest(data) == tile.digest else None

@@ -1,37 +1,61 @@
 """A leader runs a job's whole analysis: it has each step multiplied, decodes it, checks it, and goes on."""
 
 import asyncio
+import contextlib
 import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections import deque
+from collections.abc import Callable, Sequence
 from functools import partial
-from typing import TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 
 from kinmul.analyses import storage
-from kinmul.analyses.steps.interface import Analysis, Answer, Genotypes, Steps, from_packed_codes
+from kinmul.analyses.steps.interface import (
+    NOTHING,
+    Analysis,
+    Answer,
+    Begin,
+    Collect,
+    Genotypes,
+    Order,
+    Read,
+    Steps,
+    from_packed_codes,
+)
+from kinmul.arithmetic.thin import wire
 from kinmul.arithmetic.thin.dense import Vectors
 from kinmul.arithmetic.thin.step import Over, Step, Sums, Thin
-from kinmul.check.thin import Sketch
-from kinmul.data.chunks import digest
+from kinmul.check.thin import fresh_seed
+from kinmul.data.chunks import chunk_rows, digest, row_bytes
 from kinmul.errors import Unavailable
 from kinmul.planning.steps import bands
-from kinmul.protocol.steps import Ask, Lead, Led, ShareName
+from kinmul.protocol.steps import Ask, Lead, Led, MakeSketch
 from kinmul.protocol.tasks import Address
 from kinmul.protocol.tiles import VerifiedTile
 from kinmul.worker.resources.turns import Effort
-from kinmul.worker.steps import sketching
-from kinmul.worker.steps.asking import Group, Workers
-from kinmul.worker.steps.checking import Checker
+from kinmul.worker.steps.asking import Workers
+from kinmul.worker.steps.band import Band
+from kinmul.worker.steps.checking import Checker, WrongSketch
 from kinmul.worker.steps.holding import Holder
-from kinmul.worker.steps.links import Links, Reply, checksum
-from kinmul.worker.steps.shares import ShareMemory
+from kinmul.worker.steps.links import Links, Reply
+from kinmul.worker.steps.racing import all_of
+from kinmul.worker.steps.shares import ShareMemory, on_cores
+from kinmul.worker.steps.sketching import CHUNKS_AT_ONCE
+from kinmul.worker.steps.spreading import FAN_OUT, Tree, pieces_of
 from kinmul.worker.tasks.context import Equipment
 
 T = TypeVar("T")
 
 INLINE_BYTES = 64 << 10  # a thin matrix of up to this size goes with the request
+MOST_NUMBERS = 1 << 23  # in a thin matrix or in its product. A wider step is multiplied in parts
 STUCK_S = 5.0  # after which a leader says what its step waits for
+
+
+class _Thin(NamedTuple):
+    numbers: Thin
+    pieces: list[Reply]
+    tree: Tree
 
 
 class Leader:
@@ -46,60 +70,48 @@ class Leader:
     ) -> None:
         assert isinstance(asked.plan.reducer, Analysis)
         self._job, self._plan, self._analysis = asked.job, asked.plan, asked.plan.reducer
-        self._equipment, self._holder, self._links = equipment, holder, links
-        self._workers, size = Workers(own, asked.crew), asked.plan.workers
-        self._bands = bands(asked.plan)
-        self._groups = [
-            Group(self._workers, range(first, first + size), asked.plan.p, self._send)
-            for first in range(0, asked.plan.slots, size)
-        ]
+        self._equipment, self._pieces, self._workers = equipment, holder.pieces, Workers(own, asked.crew)
+        self._rank, self._memory = asked.rank, memory
         self._efforts = {kind: Effort(asked.rank) for kind in ("multiply", "check", "lead")}
-        self._checker = Checker(equipment, memory, self._efforts["check"])
-        self._steps = self._decoded = 0
+        kinds: tuple[Over, ...] = "markers", "samples"
+        self._planes = {
+            over: self._analysis.planes(over, has_missing=asked.plan.a.missing > 0) for over in kinds
+        }
+        numbers = range(len(bands(asked.plan)))
+        self._bands = [Band(asked, nth, self._planes, self._workers, links.call) for nth in numbers]
+        self._begun = self._steps = 0
         self._stepped_at = time.monotonic()
 
     def hear(self, asked: Lead) -> None:
         """A new owner's crew may differ, but the shares stay where they are."""
-        latest, crew = (
-            {each.name: each for each in asked.crew.holders + asked.crew.reserve},
-            self._workers.crew,
-        )
-        moved = (tuple(latest.get(each.name, each) for each in part) for part in (crew.holders, crew.reserve))
-        self._workers.crew, self._workers.absent = type(crew)(*moved), frozenset(asked.absent)
+        self._workers.addresses |= {each.name: each for each in asked.crew.holders + asked.crew.reserve}
+        self._workers.addresses[self._workers.own.name] = self._workers.own
+        self._workers.absent = frozenset(asked.absent)
 
-    @property
-    def progress(self) -> Led:
+    def report(self) -> Led:
         stuck = time.monotonic() - self._stepped_at > STUCK_S
         return Led(
             steps=self._steps,
-            decoded=self._decoded,
+            decoded=self._workers.decoded,
             repeated=self._workers.repeated,
             cpu_s={kind: effort.cpu_s for kind, effort in self._efforts.items()},
             accused=tuple(sorted(self._workers.accused - {self._workers.own.name})),
             waiting_for=self._workers.trouble if stuck else "",
+            spans=self._workers.spans.take(),
         )
 
     async def answer(self) -> Answer:
         """Raises `NoAnswer` if the analysis has none."""
-        cohort = self._plan.a
-        genotypes = Genotypes(cohort.samples, cohort.markers, cohort.missing > 0)
-        kinds: tuple[Over, ...] = "markers", "samples"
-        planes = [self._analysis.planes(over, has_missing=genotypes.has_missing) for over in kinds]
-        sketch = partial(sketching.sketch_of, self._equipment, cohort, planes=planes)
-        sketches = [asyncio.create_task(sketch(band, effort=self._efforts["check"])) for band in self._bands]
+        tasks = [task for band in self._bands for task in band.start(self._checker(band.rows))]
         try:
-            steps, sums = self._analysis.steps(genotypes, await self._numbers()), None
-            while isinstance(step := await self._aside("lead", partial(_advance, steps, sums)), Step):
-                sums = await self._multiply(step, sketches)
-                self._steps, self._stepped_at, self._workers.trouble = self._steps + 1, time.monotonic(), ""
-            return step
+            while True:
+                with contextlib.suppress(WrongSketch):  # at most once for each band
+                    return await self._analyse()
         finally:
-            self._holder.publish({})
-            for group in self._groups:
-                group.drop()
-            for task in sketches:
-                task.cancel()
-            await asyncio.gather(*sketches, return_exceptions=True)
+            for band in self._bands:
+                for group in band.groups:
+                    group.drop()
+            await _end(tasks)
 
     async def store(self, answer: Answer, epoch: int, tiles: Sequence[int]) -> tuple[VerifiedTile, ...]:
         """Syncs each of these tiles as a segment of its own."""
@@ -116,6 +128,51 @@ class Leader:
             segments.append(segment)
         return tuple(segments)
 
+    def _checker(self, band: range) -> Checker:
+        tasks = tuple((over, plane) for over, planes in self._planes.items() for plane in planes)
+        rows = band.start, band.stop
+        whole = MakeSketch(self._job, self._rank, self._plan.a, band.start, rows, tasks, fresh_seed())
+        return Checker(self._equipment, self._memory, self._efforts["check"], whole)
+
+    async def _analyse(self) -> Answer:
+        cohort, self._begun, self._steps = self._plan.a, 0, 0
+        genotypes = Genotypes(cohort.samples, cohort.markers, cohort.missing > 0)
+        steps, sums = self._analysis.steps(genotypes, await self._numbers()), None
+        begun = deque[asyncio.Task[Sums]]()
+        try:
+            while True:
+                began = time.monotonic()
+                order = await self._aside("lead", partial(_advance, steps, sums))
+                if sums is not NOTHING:
+                    self._workers.spans.add(self._workers.own.name, "lead", self._begun, began)
+                sums = NOTHING
+                if isinstance(order, Answer):
+                    return order
+                if isinstance(order, Read):
+                    await self._read(order)
+                    self._workers.spans.add(self._workers.own.name, "lead", self._begun, began)
+                elif isinstance(order, Begin):
+                    begun.append(await self._begin(order.step))
+                else:
+                    sums = await (begun.popleft() if isinstance(order, Collect) else await self._begin(order))
+                    self._steps, self._stepped_at = self._steps + 1, time.monotonic()
+                    self._workers.trouble = ""
+        finally:
+            await _end(begun)
+
+    async def _read(self, order: Read) -> None:
+        inputs, effort, markers = self._equipment.inputs, self._efforts["lead"], order.markers
+        source = await inputs.open(self._plan.a)
+        chunks, rows = np.divmod(order.samples, chunk_rows(self._plan.markers))
+        packed, wanted = np.empty((len(rows), row_bytes(len(markers))), np.uint8), np.unique(chunks).tolist()
+        for top in range(0, len(wanted), CHUNKS_AT_ONCE):
+            await inputs.prefetch(source, some := wanted[top : top + CHUNKS_AT_ONCE], effort)
+            for index, chunk in (await inputs.load(source, some, effort)).items():
+                own = chunks == index
+                packed[own] = chunk[rows[own], markers.start // 4 : row_bytes(markers.stop)]
+        with self._equipment.demand.working(self._rank):
+            await on_cores(self._equipment, [partial(work, packed) for work in order.works], effort)
+
     async def _numbers(self) -> Vectors | None:
         if not self._analysis.takes_numbers:
             return None
@@ -125,67 +182,50 @@ class Leader:
         packed = np.concatenate(list(loaded.values()))
         return await self._aside("lead", partial(from_packed_codes, packed, self._plan.markers))
 
-    async def _multiply(self, step: Step, sketches: Sequence[Awaitable[Sketch]]) -> Sums:
-        over_markers, plan = step.over == "markers", self._plan
+    async def _begin(self, step: Step) -> asyncio.Task[Sums]:
+        """Its first thin matrix is packed before the analysis goes on, and would take the core."""
+        number, self._begun = self._begun, self._begun + 1
+        most = max(1, MOST_NUMBERS // max(self._plan.a.samples, len(step.planes) * self._plan.markers))
+        columns = range(0, step.thin.shape[1], most := most // 4 * 4 or most)
+        first, *others = (Step(step.over, step.planes, step.thin[:, top : top + most]) for top in columns)
 
-        def cut() -> list[tuple[Thin, str]]:
-            parts = [step.thin] if over_markers else [step.thin[:, :, b.start : b.stop] for b in self._bands]
-            thins = (np.ascontiguousarray(part, "<i4") for part in parts)
-            return [(thin, checksum(thin.data)) for thin in thins] * (plan.groups if over_markers else 1)
+        async def multiply(thins: list[_Thin]) -> Sums:
+            parts = [await self._multiply(first, number, thins)]
+            for each in others:
+                parts += [
+                    await self._multiply(each, number, await self._aside("lead", partial(self._cut, each)))
+                ]
+            return await self._aside("lead", partial(np.concatenate, parts, 1)) if others else parts[0]
 
-        thins = await self._aside("lead", cut)
-        self._holder.publish({name: thin.data.cast("B") for thin, name in thins})
-        raw = [slot for group in self._groups for slot in group.slots[: plan.p]]
-        shared = self._workers.relays(raw) if over_markers else None
-        tasks = [
-            asyncio.create_task(self._multiply_band(step, group, band, *thin, sketch, shared))
-            for group, band, thin, sketch in zip(self._groups, self._bands, thins, sketches, strict=True)
-        ]
-        try:
-            sums = await asyncio.gather(*tasks)
-        finally:
-            for task in tasks:
-                task.cancel()
-        if len(sums) == 1:
-            return sums[0]
-        return await self._aside(
-            "lead", lambda: np.concatenate(sums, axis=2) if over_markers else _total(sums)
-        )
+        return asyncio.create_task(multiply(await self._aside("lead", partial(self._cut, first))))
 
-    async def _multiply_band(
-        self,
-        step: Step,
-        group: Group,
-        band: range,
-        thin: Thin,
-        name: str,
-        sketching: Awaitable[Sketch],
-        relays: dict[str, Address] | None,
-    ) -> Sums:
-        plan, rank = self._plan, self._efforts["lead"].rank
-        share = ShareName(plan.a, (band.start, band.stop), plan.p, 0, step.over, step.planes)
-        inline = thin.tobytes() if thin.nbytes <= INLINE_BYTES else None
-        ask = Ask(self._job, rank, self._workers.own, self._steps, share, thin.shape[1], name, thin=inline)
-        tree = self._workers.relays(group.slots[: plan.p]) if relays is None else relays
-        asking = asyncio.ensure_future(group.first_replies(ask, tree))
-        try:
-            sketch, first = await asyncio.gather(asyncio.shield(sketching), asking)
-        finally:
-            asking.cancel()
-        self._decoded += max(first) >= plan.p
-        self._efforts["multiply"].cpu_s += sum(reply.cpu_s for _, reply in first.values())
-        replies = {point: reply.sums for point, (_, reply) in first.items()}
-        sums, wrong = await self._checker.product(share, thin, sketch, replies)
-        self._workers.accused.update(first[point][0] for point in wrong)
+    def _cut(self, step: Step) -> list[_Thin]:
+        """For each band. Those of a step over samples have a matrix each, and share the leader's link."""
+        own, count = self._workers.own, len(self._bands)
+        cut = partial(pieces_of, is_local=all(each.host == own.host for each in self._workers.crew.holders))
+        if step.over == "markers":
+            return [_Thin(step.thin, cut(wire.pack(step.thin)), Tree(own))] * count
+        parts = (step.thin[:, :, band.rows.start : band.rows.stop] for band in self._bands)
+        return [_Thin(each, cut(wire.pack(each)), Tree(own, -(-FAN_OUT // count))) for each in parts]
+
+    async def _multiply(self, step: Step, number: int, thins: list[_Thin]) -> Sums:
+        found = await all_of(map(partial(self._multiply_band, step, number), self._bands, thins))
+        parts, began = zip(*found, strict=True)
+        join = partial(np.concatenate, parts, 2) if step.over == "markers" else partial(_total, parts)
+        sums: Sums = await self._aside("lead", join) if len(parts) > 1 else parts[0]
+        self._workers.spans.add(self._workers.own.name, "check", number, max(began))
         return sums
 
-    async def _send(self, holder: Address, ask: Ask) -> Reply:
-        if holder.name == self._workers.own.name:
-            return await self._holder.multiply(ask)
-        return await self._links.multiply(holder, ask)
+    async def _multiply_band(self, step: Step, number: int, band: Band, thin: _Thin) -> tuple[Sums, float]:
+        share, columns = band.share(step.over, step.planes), thin.numbers.shape[1]
+        inline = bytes(thin.pieces[0].body) if len(thin.pieces[0].body) <= INLINE_BYTES else None
+        names = tuple(each.checksum for each in thin.pieces)
+        ask = Ask(self._job, self._rank, self._workers.own, number, share, columns, names, thin=inline)
+        with self._pieces.offering(thin.pieces):
+            return await band.multiply(ask, thin.numbers, thin.tree, self._efforts["multiply"])
 
     async def _aside(self, kind: str, work: Callable[[], T]) -> T:
-        effort = Effort(self._efforts[kind].rank)
+        effort = Effort(self._rank)
         try:
             return await self._equipment.tile_threads.run(effort, work)
         except MemoryError:
@@ -194,12 +234,18 @@ class Leader:
             self._efforts[kind].cpu_s += effort.cpu_s
 
 
-def _advance(steps: Steps[Answer], sums: Sums | None) -> Step | Answer:
+def _advance(steps: Steps[Answer], sums: Sums | None) -> Order | Answer:
     try:
         return next(steps) if sums is None else steps.send(sums)
     except StopIteration as end:
         assert isinstance(end.value, Answer)
         return end.value
+
+
+async def _end(tasks: Sequence[asyncio.Task[Any]]) -> None:
+    for task in tasks:
+        task.cancel()
+    await asyncio.gather(*tasks, return_exceptions=True)
 
 
 def _total(sums: Sequence[Sums]) -> Sums:

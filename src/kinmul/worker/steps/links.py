@@ -1,90 +1,104 @@
-"""The HTTP routes of a job of several steps, from both sides.
+"""The calls between the workers of a job of several steps, from both sides.
 
-POST /steps/JOB/DIGEST
-    The body is an `Ask` with that digest, so the pool's signature covers it. 200 with the sums, whose
-    checksum is in a header; 503 with the reason why there are none.
-GET /steps/JOB/CHECKSUM
-    200 with the thin matrix that has this checksum; 404 if it has not come here in a second.
+A step has dozens, so they go over WebSockets that stay open. A call is its message's signature with the
+pool's key, and then the message. An answer repeats that signature, and has the checksum of its body.
 """
 
 import asyncio
+import hmac
+import ssl
+import struct
 from collections.abc import Awaitable, Callable
+from functools import cached_property
 from http import HTTPStatus
 from typing import NamedTuple
 
+import aiohttp
 import msgspec
 from aiohttp import web
-from xxhash import xxh3_128_hexdigest
+from xxhash import xxh3_128_digest
 
-from kinmul.data.chunks import digest
 from kinmul.errors import KinmulError, Unavailable
-from kinmul.net import http
-from kinmul.net.policy import Attempt, Unreachable
-from kinmul.protocol.steps import Ask
+from kinmul.net import calls, http
+from kinmul.protocol.steps import Wish
 from kinmul.protocol.tasks import Address
 from kinmul.worker.peers import endpoint
 
-LONGEST_S = 120.0  # after which a request is sent anew, since a broken link may have lost it
-_SAID = "Kinmul-Sums"  # the digest of the request that they answer, their checksum and their CPU time
+ROUTE = "/steps/{actor}"
+LONGEST_S = 86_400.0  # a share may take minutes to make, and the socket's pings find a broken link
+UNANSWERED = 4096  # calls at a worker. Most are for pieces of thin matrices, which cost it nothing
 
-checksum = xxh3_128_hexdigest
-_decode_ask = msgspec.msgpack.Decoder(Ask).decode
+checksum = xxh3_128_digest
+_SIGNATURE_BYTES = 32
+_HEAD = struct.Struct(f"<{_SIGNATURE_BYTES}s16sd")  # of an answer: the signature, the checksum, the CPU time
+_encode, _decode = msgspec.msgpack.Encoder().encode, msgspec.msgpack.Decoder(Wish).decode
 
 
 class Reply(NamedTuple):
-    sums: http.Bytes
-    checksum: str
-    cpu_s: float
+    body: bytes | memoryview
+    checksum: bytes
+    cpu_s: float = 0
+
+    @classmethod
+    def of(cls, body: bytes | memoryview, cpu_s: float = 0) -> "Reply":
+        return cls(body, checksum(body), cpu_s)
 
 
 class Links:
-    """Each call raises `Unavailable` unless the answer is whole and belongs to its request."""
+    """`grant` answers the calls to this worker, which has this name."""
 
-    def __init__(self, client: http.HttpClient) -> None:
-        self._client = client.unbounded()  # a leader has at most one request at a time for each point
+    def __init__(
+        self, name: str, key: str, tls: ssl.SSLContext | None, grant: Callable[[Wish], Awaitable[Reply]]
+    ) -> None:
+        self._name, self._key, self._tls, self._grant = name, key, tls, grant
+        self._lines: dict[Address, calls.Line] = {}
+        self._dialling = asyncio.Lock()
 
-    async def multiply(self, holder: Address, ask: Ask) -> Reply:
-        body = msgspec.msgpack.encode(ask)
-        reply = await self._request(holder, "POST", f"/steps/{ask.job}/{digest(body)}", body)
-        said, _, cpu_s = reply.headers.get(_SAID, "").rpartition(" ")
-        if said != f"{digest(body)} {(found := checksum(reply.body))}":
-            raise Unavailable(f"the reply of {holder.name} was damaged on its way")
-        return Reply(reply.body, found, float(cpu_s))
+    def routes(self) -> dict[tuple[str, str], http.Handler]:
+        answerer = calls.Answerer(self._name, self._answer, UNANSWERED, needs_tls=False)
 
-    async def thin(self, source: Address, job: str, wanted: str) -> http.Bytes:
-        reply = await self._request(source, "GET", f"/steps/{job}/{wanted}")
-        if checksum(reply.body) != wanted:
-            raise Unavailable(f"a thin matrix from {source.name} was damaged on its way")
-        return reply.body
+        async def serve(request: web.Request) -> http.Reply:
+            await answerer.serve(request)
+            return http.Reply(HTTPStatus.OK)  # to nobody, since the socket has closed
 
-    async def _request(
-        self, peer: Address, method: str, target: str, body: bytes | None = None
-    ) -> http.Reply:
+        return {("GET", ROUTE): serve}
+
+    async def call(self, peer: Address, wish: Wish) -> Reply:
+        """Raises `Unavailable` unless the answer is whole and belongs to this wish."""
+        if peer.name == self._name:
+            return await self._grant(wish)
+        signature = self._signature(message := _encode(wish))
         try:
-            async with asyncio.timeout(LONGEST_S):
-                reply = await self._client.request(Attempt(endpoint(peer)), method, target, body)
-        except (Unreachable, TimeoutError) as error:
-            raise Unavailable(f"{peer.name} did not answer: {error}") from None
-        if reply.status != HTTPStatus.OK:
-            why = bytes(reply.body[:300]).decode(errors="replace")
-            raise Unavailable(f"{peer.name} answered {reply.status}: {why}")
-        return reply
-
-
-def routes(
-    multiply: Callable[[Ask], Awaitable[Reply]], thin: Callable[[str, str], Awaitable[http.Bytes | None]]
-) -> dict[tuple[str, str], http.Handler]:
-    async def post_ask(request: web.Request) -> http.Reply:
-        if (named := digest(body := await request.read())) != request.match_info["name"]:
-            return http.Reply(HTTPStatus.BAD_REQUEST)
-        try:
-            reply = await multiply(_decode_ask(body))
+            answer = await self._line(peer).call("", signature + message, LONGEST_S)
         except KinmulError as error:
-            return http.Reply(HTTPStatus.SERVICE_UNAVAILABLE, str(error).encode())
-        return http.Reply(HTTPStatus.OK, reply.sums, {_SAID: f"{named} {reply.checksum} {reply.cpu_s}"})
+            raise Unavailable(f"{peer.name}: {error}") from None
+        found = checksum(body := memoryview(answer)[_HEAD.size :])
+        if len(answer) < _HEAD.size or not answer.startswith(signature + found):
+            raise Unavailable(f"the reply of {peer.name} was damaged on its way")
+        return Reply(body, found, _HEAD.unpack_from(answer)[2])
 
-    async def get_thin(request: web.Request) -> http.Reply:
-        found = await thin(request.match_info["job"], request.match_info["name"])
-        return http.Reply(HTTPStatus.NOT_FOUND) if found is None else http.Reply(HTTPStatus.OK, found)
+    def hang_up(self) -> None:
+        while self._lines:
+            self._lines.popitem()[1].close()
 
-    return {("POST", "/steps/{job}/{name}"): post_ask, ("GET", "/steps/{job}/{name}"): get_thin}
+    async def _answer(self, _: str, payload: bytes) -> bytes:
+        signature, message = payload[:_SIGNATURE_BYTES], payload[_SIGNATURE_BYTES:]
+        if not hmac.compare_digest(signature, self._signature(message)):
+            raise Unavailable("a request was damaged on its way")
+        reply = await self._grant(_decode(message))
+        return _HEAD.pack(signature, reply.checksum, reply.cpu_s) + reply.body
+
+    def _signature(self, message: bytes) -> bytes:
+        return hmac.digest(self._key.encode(), ROUTE.encode() + message, "sha256")
+
+    def _line(self, peer: Address) -> calls.Line:
+        if peer not in self._lines:
+            where = endpoint(peer), peer.name
+            self._lines[peer] = calls.Line(
+                self._session, self._key, *where, self._dialling, lambda: None, ROUTE, has_tls=bool(self._tls)
+            )
+        return self._lines[peer]
+
+    @cached_property
+    def _session(self) -> aiohttp.ClientSession:
+        return aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0, ssl=self._tls or True))

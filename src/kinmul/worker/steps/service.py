@@ -16,13 +16,13 @@ from kinmul.errors import KinmulError, Unavailable
 from kinmul.net import http, tls
 from kinmul.planning.steps import LEADING_SHARE, SHARES_SHARE, leader_bytes
 from kinmul.protocol.members import Member
-from kinmul.protocol.steps import ORPHAN_S, Dismiss, Lead, Led
+from kinmul.protocol.steps import ORPHAN_S, Dismiss, Lead, Led, Wish
 from kinmul.protocol.tasks import Address
 from kinmul.protocol.tiles import VerifiedTile
 from kinmul.worker.resources.room import Room
-from kinmul.worker.steps import links
 from kinmul.worker.steps.holding import Holder
 from kinmul.worker.steps.leading import Leader
+from kinmul.worker.steps.links import Links, Reply
 from kinmul.worker.steps.shares import ShareMemory
 from kinmul.worker.tasks.context import Equipment
 
@@ -44,17 +44,15 @@ class StepJobs:
     def __init__(
         self, config: Config, equipment: Equipment, directory: Path, own: Callable[[], Member]
     ) -> None:
-        client = http.HttpClient(config.secrets.pool_key, tls.client_context(config))
-        self._equipment, self._own, self._links = equipment, own, links.Links(client)
+        self._equipment, self._own = equipment, own
+        self._links = Links(equipment.name, config.secrets.pool_key, tls.client_context(config), self._grant)
         self._memory = ShareMemory(int(SHARES_SHARE * equipment.budget.total), directory)
         self._room = Room(int(LEADING_SHARE * equipment.budget.total))
         self._holders: dict[str, Holder] = {}
         self._leading: dict[str, _Leading] = {}
 
     def routes(self) -> dict[tuple[str, str], http.Handler]:
-        return links.routes(
-            lambda ask: self._holder(ask.job).multiply(ask), lambda job, name: self._holder(job).thin(name)
-        )
+        return self._links.routes()
 
     async def handle(self, method: str, payload: bytes) -> bytes:
         if method == "lead":
@@ -69,10 +67,15 @@ class StepJobs:
             used_at = leading.asked_at if leading else time.monotonic() if holder.users else holder.used_at
             if time.monotonic() - used_at > ORPHAN_S:
                 self._drop(job)
+        if not self._holders:
+            self._links.hang_up()
+
+    async def _grant(self, wish: Wish) -> Reply:
+        return await self._holder(wish.job).grant(wish)
 
     def _holder(self, job: str) -> Holder:
         if job not in self._holders:
-            self._holders[job] = Holder(job, self._equipment, self._memory, self._links)
+            self._holders[job] = Holder(self._equipment, self._memory, self._links)
         return self._holders[job]
 
     def _drop(self, job: str) -> None:
@@ -98,7 +101,7 @@ class StepJobs:
         if (wanted := (asked.epoch, asked.tiles)) not in leading.stored:
             leading.stored[wanted] = asyncio.create_task(_store(leading, asked))
         await asyncio.wait([stored := leading.stored[wanted]], timeout=asked.hold_s)
-        progress = leading.leader.progress
+        progress = leading.leader.report()
         if not stored.done() or stored.cancelled():
             return progress
         if (error := stored.exception()) is None:

@@ -3,6 +3,7 @@
 import asyncio
 import mmap
 import os
+import random
 import tempfile
 import threading
 import weakref
@@ -14,15 +15,17 @@ import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.arithmetic.thin import code
-from kinmul.arithmetic.thin.share import PANEL, Shape, Share
+from kinmul.arithmetic.thin.share import PANEL, Packed, Shape, Share
 from kinmul.arithmetic.thin.step import Plane, Sums, Thin
 from kinmul.data.chunks import row_bytes
 from kinmul.errors import Unavailable
 from kinmul.protocol.steps import ShareName
 from kinmul.worker.resources.turns import Effort
+from kinmul.worker.steps import reading
+from kinmul.worker.steps.racing import all_of
 from kinmul.worker.tasks.context import Equipment
 
-BATCH_BYTES = 8 << 20  # of packed rows, for each thread
+BATCH_BYTES, BATCHES_AT_ONCE = 20 << 20, 4  # of packed rows. Some are placed while the others come
 LINE = 64  # of the cache. The kernel is slower on a share that does not begin at one
 THREAD_ENTRIES = 1 << 22  # the fewest that are worth a thread of their own
 
@@ -55,39 +58,62 @@ def shape_of(name: ShareName) -> Shape:
     return Shape(name.over, name.band[1] - name.band[0], name.cohort.markers, name.blocks)
 
 
-async def make(equipment: Equipment, memory: ShareMemory, name: ShareName, effort: Effort) -> list[Share]:
-    """A part for each thread."""
+def outputs_of(name: ShareName) -> range:
+    return shape_of(name).part(*name.part)
+
+
+def rows_of(name: ShareName) -> list[range]:
+    """The samples of a share over markers: a span for each block that it has, which may be empty."""
+    return [range(*name.band)[each.start : each.stop] for each in _places_of(name)]
+
+
+def _places_of(name: ShareName) -> list[range]:
+    """Among all of the band's outputs."""
+    own, block = outputs_of(name), shape_of(name).block
+    return [range(n * block + own.start, n * block + own.stop) for n in code.weights(name.blocks, name.point)]
+
+
+async def make(
+    equipment: Equipment,
+    memory: ShareMemory,
+    name: ShareName,
+    effort: Effort,
+    market: reading.Market | None = None,
+) -> list[Share]:
+    """A part for each thread. Without a market it reads whole chunks."""
     cohort, shape, weights = name.cohort, shape_of(name), code.weights(name.blocks, name.point)
-    threads = min(equipment.budget.threads, 1 + shape.block * shape.terms // THREAD_ENTRIES)
-    missing_share = cohort.missing / cohort.samples / cohort.markers
+    threads = min(equipment.budget.threads, 1 + len(outputs_of(name)) * shape.terms // THREAD_ENTRIES)
+    missing_share, width = cohort.missing / cohort.samples / cohort.markers, row_bytes(cohort.markers)
     parts = [
         Share(shape, weights, outputs, name.planes, missing_share, memory.allocate)
-        for outputs in shape.parts(threads)
+        for outputs in shape.parts(threads, outputs_of(name))
     ]
-    rows = range(*name.band)
-    if name.over == "markers" and name.point < name.blocks:
-        rows = rows[name.point * shape.block :][: shape.block]
-    inputs, height = equipment.inputs, max(1, BATCH_BYTES // row_bytes(cohort.markers) // PANEL) * PANEL
-    source = await inputs.open(cohort)
+    spans = rows_of(name) if name.over == "markers" else [range(*name.band)]
+    if market:  # in an order of its own, or all would be at one neighbour at once
+        spans = [range(*each.rows) for each in random.sample(market.neighbours, len(market.neighbours))]
+    height, placing = max(1, BATCH_BYTES // width // PANEL) * PANEL, asyncio.Lock()
+    batches = (rows[top : top + height] for rows in spans for top in range(0, len(rows), height))
 
-    async def fill(some: Sequence[Share], span: range) -> None:
-        loaded = await inputs.load(source, source.chunks_of([span]), effort)
-        pieces = [each for each in source.rows([span], loaded) if not isinstance(each, int)]
-        if any(len(each) % PANEL for each in pieces[:-1]):
-            pieces = [np.concatenate(pieces)]
+    async def fetch(rows: range) -> list[Packed]:
+        if market:
+            columns = [range(width)[each.start // 4 : each.stop // 4] for each in _places_of(name)]
+            return await market.read(cohort, rows, columns, effort)
+        pieces = await reading.read(equipment, cohort, rows, effort)
+        return [np.concatenate(pieces)] if any(len(each) % PANEL for each in pieces[:-1]) else pieces
 
-        def add(part: Share) -> None:
-            first = span.start - name.band[0]
-            for piece in pieces:
-                part.add(first, piece)
-                first += len(piece)
+    def add(part: Share, first: int, pieces: list[Packed]) -> None:
+        for piece in pieces:
+            part.add(first, piece)
+            first += len(piece)
 
-        await on_cores(equipment, [partial(add, part) for part in some], effort)
+    async def fill() -> None:
+        for rows in batches:
+            pieces, first = await fetch(rows), rows.start - name.band[0]
+            async with placing:
+                await on_cores(equipment, [partial(add, part, first, pieces) for part in parts], effort)
 
     with equipment.demand.working(effort.rank):
-        await inputs.prefetch(source, source.chunks_of([rows]), effort)
-        for top in range(0, len(rows), height * threads):
-            await fill(parts, rows[top : top + height * threads])
+        await all_of(fill() for _ in range(BATCHES_AT_ONCE if market else 2))
         await on_cores(equipment, [part.finish for part in parts], effort)
     return parts
 
@@ -101,6 +127,7 @@ async def multiply(
     )
     with equipment.demand.working(effort.rank):
         await on_cores(equipment, [partial(part.multiply, planes, thin, sums) for part in parts], effort)
+    sums = sums[:, :, outputs_of(name).start : outputs_of(name).stop]
     equipment.drill.product(sums[0])
     return sums
 

@@ -118,10 +118,12 @@ async def _wrong_points(context: JobContext, task: Audit, gathered: Gathered, ef
     """Freivalds' test on each piece: sᵀ·piece·r must be Σ u[i]·v[j]·(sᵀ·Aᵢ)·(rᵀ·Bⱼ) modulo the prime."""
     plan = context.plan
     weights = [freivalds.fresh_weights(rows) for rows in plan.block_shape]
-    terms = {
-        product: await _block_terms(context, task, required, weights, effort)
-        for product, required in zip(plan.products, await sketching.required(context, effort), strict=True)
-    }
+    terms = {product: np.zeros((plan.p, plan.q, freivalds.TRIALS), object) for product in plan.products}
+    for markers in plan.marker_spans:
+        for product, required in zip(
+            plan.products, await sketching.required(context, effort, markers), strict=True
+        ):
+            terms[product] += await _block_terms(context, task, required, weights, markers, effort)
 
     def fails(point: int, piece: Residues, product: Product, prime: int) -> bool:
         u, v = (np.array(vector, object) for vector in plan.code.vectors(point, prime))
@@ -146,6 +148,7 @@ async def _block_terms(
     task: Audit,
     required: sketching.Required,
     weights: list[NDArray[np.uint8]],
+    markers: range,
     effort: Effort,
 ) -> NDArray[np.object_]:
     """(sᵀ·Aᵢ)·(rᵀ·Bⱼ) as Python integers: (p, q, trials). Only two sketches are held at a time."""
@@ -155,7 +158,9 @@ async def _block_terms(
         top, height = sketching.tile_rows(context, task.tile)[side].start, plan.block_shape[side]
         top -= top % (height * (plan.p, plan.q)[side])  # of the first block of the codeword
         span = range(top + block * height, top + (block + 1) * height)
-        return await sketching.sketch(context, side, span, required.views[side], weights[side], effort)
+        return await sketching.sketch(
+            context, side, span, required.views[side], weights[side], effort, markers
+        )
 
     terms = np.zeros((plan.p, plan.q, freivalds.TRIALS), object)
     for i in range(plan.p):

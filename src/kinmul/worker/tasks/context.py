@@ -2,8 +2,8 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Awaitable, Callable
-from contextlib import AbstractAsyncContextManager
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import AbstractAsyncContextManager, asynccontextmanager
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
@@ -15,7 +15,7 @@ from kinmul.analyses.centring import Centring
 from kinmul.check.codings import Coding
 from kinmul.check.freivalds import Sketch
 from kinmul.data.chunks import digest
-from kinmul.planning.memory import MemoryBudget, product_bytes, tile_task_bytes
+from kinmul.planning.memory import MemoryBudget, tile_task_bytes
 from kinmul.planning.plan import Plan
 from kinmul.protocol.replies import WHOLE, Piece, Tag
 from kinmul.protocol.tasks import DECODED, Address, Fault
@@ -24,11 +24,14 @@ from kinmul.worker.drills import Drill
 from kinmul.worker.inputs.cache import Recent
 from kinmul.worker.inputs.rows import Input, Inputs
 from kinmul.worker.peers import Peers
+from kinmul.worker.resources import ceiling
 from kinmul.worker.resources.heap import Heap
 from kinmul.worker.resources.room import Room
 from kinmul.worker.resources.turns import Demand, Effort, Gate, Threads
 from kinmul.worker.segments.held import Held
 from kinmul.worker.segments.tile_files import TileFiles
+
+ANY_JOB = ""  # in the key of what is known of a panel, which serves every lookup in it
 
 
 class SketchKey(NamedTuple):
@@ -38,13 +41,21 @@ class SketchKey(NamedTuple):
     rows: range
     codings: tuple[Coding, ...]
     second: bool = False  # for a tile that has these rows on both sides
+    missing: int = 0  # a panel's count of missing calls, which sketching tests
+
+
+class Awaited(NamedTuple):
+    """All that is kept of a tile's sketches if markers are split."""
+
+    weights: list[NDArray[np.uint8]]  # of its rows, and of its columns
+    sums: list[list[int]]  # what sᵀ·C·r must be, for each product and trial
 
 
 class LimbKey(NamedTuple):
-    """For the check's own version of one limb of a job's terms, and for the two versions of its screen."""
+    """For the check's own version of one limb of a job's terms, its two screens, and a panel's counts."""
 
     job: str
-    plan: str  # its digest
+    plan: str  # its digest, or the panel's
     limb: int | str
 
 
@@ -86,12 +97,12 @@ class JobContext:
         # Each piece that tasks are waiting for is fetched once: the fetch, and how many tasks want it.
         self.arrivals: dict[Tag, tuple[asyncio.Task[Piece | Fault], int]] = {}
         self.received: set[int] = set()  # tiles whose own replies have come to be checked
-        self.code_counts: dict[tuple[int, range], NDArray[np.int64]] = {}  # by side and band, for the reducer
         self.centring: Centring | None = None  # for a reducer that centres
-        self.totals: dict[tuple[str, range], NDArray[np.int64]] = {}  # by cohort and band
+        self.totals: Recent[tuple[str, range], NDArray[np.int64]] = Recent(equipment.budget.band_totals)
         self.totalling: dict[tuple[str, range], asyncio.Lock] = defaultdict(asyncio.Lock)
         self.counting = asyncio.Lock()  # so that lost counts of the markers are made again only once
-        self.weights_tested = False
+        self.marker_counts = b""  # once they are tested
+        self.awaited: dict[int, Awaited] = {}  # by tile, from its check's preparation until its test
         self._sides: list[Input] = []
 
     async def sides(self) -> list[Input]:
@@ -108,22 +119,48 @@ class JobContext:
         return array
 
     async def of_band(
-        self, name: str, side: int, span: range, make: Callable[[], Awaitable[NDArray[np.int64]]]
+        self,
+        name: str,
+        side: int,
+        span: range,
+        make: Callable[[], Awaitable[NDArray[np.int64]]],
+        *,
+        alone: bool = False,
     ) -> NDArray[np.int64]:
-        """A number for each of a band's samples, worked out once for all its tiles, on either side."""
-        key = f"{name} {(self.plan.a, self.plan.b)[side].digest}", span
+        """Numbers for each of a band's samples, worked out once for all its tiles, on either side.
+
+        Those of a panel serve later lookups too, if they follow from its rows `alone`.
+        """
+        cohort, cache = (self.plan.a, self.plan.b)[side].digest, self.equipment.sketches
+        key, of_panel = (f"{name} {cohort}", span), LimbKey(ANY_JOB, cohort, f"{name} {span}")
         async with self.totalling[key]:
-            if key not in self.totals:
-                self.totals[key] = await make()
-        return self.totals[key]
+            if (found := self.totals.get(key)) is None:
+                known = cache.get(of_panel)
+                found = known if isinstance(known, np.ndarray) else await make()
+                self.totals.put(key, found, found.nbytes)
+                if alone and side == self.plan.panel_side:
+                    cache.put(of_panel, found, found.nbytes)
+        return found
 
-    def product_turn(self, effort: Effort) -> AbstractAsyncContextManager[None]:
-        size = product_bytes(self.plan) / self.equipment.budget.one_product
-        return self.equipment.product_gate.turn(effort.rank, size)
+    def product_turn(self, effort: Effort, needed_bytes: int) -> AbstractAsyncContextManager[None]:
+        own = self.equipment
+        return self._turn(own.product_gate, effort, needed_bytes, own.budget.one_product)
 
-    def tile_turn(self, effort: Effort) -> AbstractAsyncContextManager[None]:
-        size = tile_task_bytes(self.plan) / self.equipment.budget.one_tile_task
-        return self.equipment.tile_gate.turn(effort.rank, size)
+    def tile_turn(self, effort: Effort, *, only_checks: bool = False) -> AbstractAsyncContextManager[None]:
+        own = self.equipment
+        return self._turn(
+            own.tile_gate,
+            effort,
+            tile_task_bytes(self.plan, only_checks=only_checks),
+            own.budget.one_tile_task,
+        )
+
+    @asynccontextmanager
+    async def _turn(self, gate: Gate, effort: Effort, size: int, place: int) -> AsyncIterator[None]:
+        """For a task of `size` bytes, at a gate whose places each have `place` bytes."""
+        with ceiling.using(self.equipment.name, size):
+            async with gate.turn(effort.rank, size / place):
+                yield
 
     def tag(self, stripe: int, tile: int, point: int, task: int) -> Tag:
         whole = self.plan.systematic and point != DECODED

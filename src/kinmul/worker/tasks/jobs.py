@@ -8,7 +8,16 @@ import time
 from collections.abc import Callable
 
 from kinmul.errors import KinmulError, Unavailable
-from kinmul.protocol.tasks import Audit, Check, JobAssignment, Multiply, Outcome, Probe, Task
+from kinmul.protocol.tasks import (
+    Audit,
+    Check,
+    JobAssignment,
+    Multiply,
+    Outcome,
+    Probe,
+    Task,
+    passes_a_straggler,
+)
 from kinmul.worker.resources.turns import Effort
 from kinmul.worker.tasks import auditing, multiplying, tile_tasks
 from kinmul.worker.tasks.batches import Overflow
@@ -28,10 +37,20 @@ class JobTasks:
         self._finished = finished
         self._ended_at: dict[int, float] = {}
         self._report_delay_s = 0.0
+        self._on_tiles: set[int] = set()  # the tasks that are no products
+        self._awaited: set[int] = set()
 
     @property
     def report_at(self) -> float:
-        """When the outcomes that the coordinator has not acknowledged are due. A failure is due at once."""
+        """When the outcomes that the coordinator has not acknowledged are due.
+
+        A failure is due at once, and so is what passes a straggler. So is the last of the tasks on tiles,
+        since the job may end with it.
+        """
+        if self._on_tiles and self._on_tiles <= self.outcomes.keys():
+            return 0
+        if not self._awaited.isdisjoint(self.outcomes):
+            return 0
         delays = (
             (task, self._report_delay_s * (each.status == "done")) for task, each in self.outcomes.items()
         )
@@ -46,6 +65,8 @@ class JobTasks:
         self.context.rank, self.context.key = assignment.rank, assignment.key
         self.context.roster |= assignment.peers
         wanted = {task.id: task for task in assignment.tasks}
+        self._on_tiles = {task.id for task in assignment.tasks if not isinstance(task, Multiply)}
+        self._awaited = {task.id for task in assignment.tasks if passes_a_straggler(self.context.plan, task)}
         for number in self._running.keys() - wanted.keys():
             self._running.pop(number).cancel()
             self.outcomes.pop(number, None)

@@ -27,11 +27,12 @@ async def fetch(context: JobContext, effort: Effort) -> bytes:
     """As `pack_counts` lays them out. Only a relationship matrix has any."""
     if not (digest := context.plan.marker_counts):
         return b""
-    counts = await _read(context, digest, effort)
-    if not context.weights_tested:
-        await context.equipment.tile_threads.run(effort, partial(_test, context.plan, counts))
-        context.weights_tested = True
-    return counts
+    async with context.counting:
+        if not context.marker_counts:
+            counts = await _read(context, digest, effort)
+            await context.equipment.tile_threads.run(effort, partial(_test, context.plan, counts))
+            context.marker_counts = counts
+    return context.marker_counts
 
 
 def _test(plan: Plan, packed: bytes) -> None:
@@ -54,17 +55,14 @@ def _test(plan: Plan, packed: bytes) -> None:
 
 async def _read(context: JobContext, digest: str, effort: Effort) -> bytes:
     source, inputs = (await context.sides())[0], context.equipment.inputs
-    async with context.counting:
-        try:
-            return bytes(await inputs.whole(source, digest))
-        except Corrupt:
-            counts = await _count_again(context, source, effort)
-        if chunks.digest(counts) != digest:
-            raise KinmulError(
-                f"{context.equipment.name} counts other genotypes than the job was planned with"
-            )
-        await inputs.keep(digest, counts)
-        return counts
+    try:
+        return bytes(await inputs.whole(source, digest))
+    except Corrupt:
+        counts = await _count_again(context, source, effort)
+    if chunks.digest(counts) != digest:
+        raise KinmulError(f"{context.equipment.name} counts other genotypes than the job was planned with")
+    await inputs.keep(digest, counts)
+    return counts
 
 
 async def _count_again(context: JobContext, source: Input, effort: Effort) -> bytes:

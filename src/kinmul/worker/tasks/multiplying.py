@@ -1,23 +1,24 @@
 """Answering stripes at one point."""
 
 import asyncio
-from functools import cache
+from functools import cache, partial
 
 from kinmul.analyses import grm_screen
 from kinmul.arithmetic.coding import encode
-from kinmul.arithmetic.kernel import Packed, Rows, Stop
+from kinmul.arithmetic.kernel import Residues, Rows, Stop, Terms
+from kinmul.arithmetic.kernel.pairs import suits_pairs
 from kinmul.planning import geometry
 from kinmul.planning.memory import product_bytes
 from kinmul.planning.plan import SCREEN
 from kinmul.protocol.replies import WHOLE, Piece, seal
 from kinmul.protocol.tasks import Multiply
-from kinmul.worker.inputs.rows import Input
-from kinmul.worker.resources.turns import Effort
-from kinmul.worker.tasks import finishing, gathering, marker_counts
+from kinmul.worker.inputs.rows import RowReader
+from kinmul.worker.resources.turns import Effort, Threads
+from kinmul.worker.tasks import finishing, gathering, marker_counts, products
 from kinmul.worker.tasks.batches import Finished, Output, segment_writer, side_by_side
 from kinmul.worker.tasks.context import JobContext
-from kinmul.worker.tasks.packing import Products
-from kinmul.worker.tasks.products import limbs_of, of_blocks, screen_of
+
+Rectangle = tuple[range, range]  # bands of A by bands of B
 
 
 async def multiply(context: JobContext, task: Multiply, effort: Effort) -> None:
@@ -48,10 +49,11 @@ async def compute(
             sides[side].chunks_of(s for b in blocks for s in geometry.block_rows(plan, side, bands, b))
         )
     await asyncio.gather(*(equipment.inputs.prefetch(sides[s], needs[s], effort) for s in (0, 1)))
-    counts = await marker_counts.fetch(context, effort)
+    await marker_counts.fetch(context, effort)  # before the turn, like the rows
+    size = product_bytes(plan, on_grid=gathering.is_tile(plan, task.point))
     with equipment.unsynced.claim(effort.rank) as claim:
-        async with context.product_turn(effort), equipment.inputs.memory.making_room(product_bytes(plan)):
-            made = await _make(context, task, needs, counts, effort, sync=output is not None)
+        async with context.product_turn(effort, size), equipment.inputs.memory.making_room(size):
+            made = await _make(context, task, needs, effort, sync=output is not None)
             if isinstance(made, Finished):
                 await claim.take(made.size)  # within the turn, so that a slow disk holds up the next product
         tag = context.tag(task.stripe, WHOLE, task.point, task.id)
@@ -65,78 +67,93 @@ async def compute(
 
 
 async def _make(
-    context: JobContext, task: Multiply, needs: list[list[int]], counts: bytes, effort: Effort, *, sync: bool
+    context: JobContext, task: Multiply, needs: list[list[int]], effort: Effort, *, sync: bool
 ) -> dict[int, Piece] | Finished:
     """Its inputs and its sums are freed when it returns, and so do not outlast the turn that covers them."""
-    plan, equipment, sides = context.plan, context.equipment, await context.sides()
-    loaded = [await equipment.inputs.load(sides[side], needs[side], effort) for side in (0, 1)]
-    work = context, task, sides, loaded, counts, effort.stop
+    plan, equipment, stripe = context.plan, context.equipment, context.plan.stripe(task.stripe)
     threads = (
         equipment.passing_threads
         if equipment.demand.passes_others(effort.rank)
         else equipment.product_threads
     )
     if not gathering.is_tile(plan, task.point):
-        return await threads.run(effort, lambda: _pieces(*work))
-    products = await threads.run(effort, lambda: _raw_products(*work))
+        return await _coded(context, task, needs, effort, threads)
+    blocks = zip((0, 1), (stripe.rows, stripe.columns), divmod(task.point, plan.q), strict=True)
+    bands = [geometry.block_rows(plan, *block)[0] for block in blocks]
+    made = await products.of_bands(context, plan.products, bands, effort, threads)
+    made = [equipment.drill.product(entries) for entries in made]
     tile = plan.tile_at(task.stripe, task.point) if sync else None
-    return await finishing.finish(context, tile, products, effort, threads)
+    return await finishing.finish(context, tile, made, effort, threads)
 
 
-def _raw_products(
+async def _coded(
+    context: JobContext, task: Multiply, needs: list[list[int]], effort: Effort, threads: Threads
+) -> dict[int, Piece]:
+    """The pieces of a point whose shares mix blocks."""
+    plan, inputs, sides = context.plan, context.equipment.inputs, await context.sides()
+    counts, primes = await marker_counts.fetch(context, effort), [prime for _, prime in plan.layers]
+    sums: dict[Rectangle, list[Residues]] = {}
+    pieces: dict[int, Piece] = {}
+
+    def add(markers: range, *readers: RowReader) -> None:
+        limbs = [] if plan.screened else products.limbs_of(context, counts, markers)
+        for bands in geometry.rectangles(plan, plan.stripe(task.stripe)):
+
+            @cache
+            def blocks(side: int, block: int, bands: Rectangle = bands) -> Rows:
+                return readers[side](geometry.block_rows(plan, side, bands[side], block))
+
+            more = _layers(context, task.point, blocks, len(markers), limbs, counts, effort.stop)
+            sums[bands] = list(map(encode.add, sums[bands], more, primes)) if markers.start else more
+            if markers.stop == plan.markers:
+                pieces.update(_pieces(context, task, bands, sums.pop(bands)))
+
+    for markers in plan.marker_spans:
+        rows = [await inputs.load_rows(sides[side], needs[side], markers, effort, threads) for side in (0, 1)]
+        await threads.run(effort, partial(add, markers, *rows))
+        del rows  # or they would still be held while the next are read
+    return pieces
+
+
+def _layers(
     context: JobContext,
-    task: Multiply,
-    sides: list[Input],
-    loaded: list[dict[int, Packed]],
+    point: int,
+    blocks: encode.BlockReader,
+    markers: int,
+    limbs: list[Terms],
     counts: bytes,
     stop: Stop,
-) -> Products:
-    plan, stripe = context.plan, context.plan.stripe(task.stripe)
-    left, right = (
-        sides[side].rows(geometry.block_rows(plan, side, bands, block), loaded[side])
-        for side, bands, block in zip(
-            (0, 1), (stripe.rows, stripe.columns), divmod(task.point, plan.q), strict=True
-        )
-    )
-    made = of_blocks(context, plan.products, counts, left, right, stop)
-    return [context.equipment.drill.product(entries) for entries in made]
+) -> list[Residues]:
+    plan, layers = context.plan, []
+    reads_all = plan.systematic and not plan.rounding  # a textbook code's point may not have the first blocks
+    if reads_all and suits_pairs(blocks(0, 0), blocks(1, 0), markers, len(plan.products)):
+        both = [(each.left, each.right) for each in plan.products]
+        own = [each.primes_from(plan.primes) for each in plan.products]
+        return encode.replies_by_pairs(plan.code, point, blocks, both, own, markers, stop)
+    for product in plan.products:
+        codings, primes = (product.left, product.right), product.primes_from(plan.primes)
+        if product.limb is None:
+            layers += encode.reply(plan.code, point, blocks, codings, primes, markers, stop)
+        elif product.limb == SCREEN:
+            weights = grm_screen.weights(products.screen_of(context, counts))
+            layers += encode.weighted_reply(plan.code, point, blocks, weights, primes, stop)
+        else:
+            layers += encode.terms_reply(plan.code, point, blocks, limbs[product.limb], primes, stop)
+    return layers
 
 
 def _pieces(
-    context: JobContext,
-    task: Multiply,
-    sides: list[Input],
-    loaded: list[dict[int, Packed]],
-    counts: bytes,
-    stop: Stop,
+    context: JobContext, task: Multiply, bands: Rectangle, layers: list[Residues]
 ) -> dict[int, Piece]:
-    plan, drill = context.plan, context.equipment.drill
-    stripe = plan.stripe(task.stripe)
+    plan, drill, pieces = context.plan, context.equipment.drill, {}
     height, width = plan.block_shape
-    pieces, limbs = {}, [] if plan.screened else limbs_of(plan, counts)
-    for bands in geometry.rectangles(plan, stripe):
-
-        @cache
-        def blocks(side: int, block: int, bands: tuple[range, range] = bands) -> Rows:
-            return sides[side].rows(geometry.block_rows(plan, side, bands[side], block), loaded[side])
-
-        layers = []
-        for product in plan.products:
-            codings, primes = (product.left, product.right), product.primes_from(plan.primes)
-            if product.limb is None:
-                layers += encode.reply(plan.code, task.point, blocks, codings, primes, plan.markers, stop)
-            elif product.limb == SCREEN:
-                weights = grm_screen.weights(screen_of(context, counts))
-                layers += encode.weighted_reply(plan.code, task.point, blocks, weights, primes, stop)
-            else:
-                layers += encode.terms_reply(plan.code, task.point, blocks, limbs[product.limb], primes, stop)
-        for tile in [WHOLE] if plan.systematic else stripe.tiles:
-            row, column = (bands[0].start, bands[1].start) if plan.systematic else plan.bands_of(tile)
-            if row in bands[0] and column in bands[1]:
-                top, left = bands[0].index(row) * height, bands[1].index(column) * width
-                data = b"".join(
-                    drill.residues(layer[top : top + height, left : left + width], prime).tobytes()
-                    for layer, (_, prime) in zip(layers, plan.layers, strict=True)
-                )
-                pieces[tile] = seal(context.tag(task.stripe, tile, task.point, task.id), data)
+    for tile in [WHOLE] if plan.systematic else plan.stripe(task.stripe).tiles:
+        row, column = (bands[0].start, bands[1].start) if plan.systematic else plan.bands_of(tile)
+        if row in bands[0] and column in bands[1]:
+            top, left = bands[0].index(row) * height, bands[1].index(column) * width
+            data = b"".join(
+                drill.residues(layer[top : top + height, left : left + width], prime).tobytes()
+                for layer, (_, prime) in zip(layers, plan.layers, strict=True)
+            )
+            pieces[tile] = seal(context.tag(task.stripe, tile, task.point, task.id), data)
     return pieces

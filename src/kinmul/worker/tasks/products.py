@@ -1,6 +1,10 @@
 """A job's products of two blocks as they are, and the markers' terms and weights that go into them."""
 
 from collections.abc import Sequence
+from functools import partial
+from operator import iadd
+
+import numpy as np
 
 from kinmul.analyses import grm_screen
 from kinmul.analyses.grm import GrmReducer
@@ -8,28 +12,79 @@ from kinmul.analyses.terms import unpack_counts
 from kinmul.arithmetic import kernel
 from kinmul.arithmetic.coding import encode
 from kinmul.arithmetic.kernel import Entries, Rows, Share, Stop, Terms
-from kinmul.planning.plan import SCREEN, Plan, Product
+from kinmul.arithmetic.kernel.pairs import products_by_pairs, suits_pairs
+from kinmul.planning.plan import SCREEN, Product
+from kinmul.worker.resources.turns import Effort, Threads
+from kinmul.worker.tasks import marker_counts
 from kinmul.worker.tasks.context import JobContext
 
 
-def of_blocks(
-    context: JobContext, wanted: Sequence[Product], counts: bytes, left: Rows, right: Rows, stop: Stop
+async def of_bands(
+    context: JobContext, wanted: Sequence[Product], bands: Sequence[range], effort: Effort, threads: Threads
+) -> list[Entries]:
+    """The products of these samples of A and of B, added up over the plan's spans of markers."""
+    counts, totals = await marker_counts.fetch(context, effort), list[Entries]()
+    stop = stop_on(context, threads, effort)
+
+    def add(markers: range, left: Rows, right: Rows) -> None:
+        more = _of_blocks(context, wanted, counts, markers, left, right, stop)
+        totals[:] = map(iadd, totals, more) if totals else more
+
+    for markers in context.plan.marker_spans:
+        rows = await load(context, [[band] for band in bands], markers, effort, threads)
+        await threads.run(effort, partial(add, markers, *rows))
+        del rows  # or they would still be held while the next are read
+    return totals
+
+
+async def load(
+    context: JobContext, samples: Sequence[Sequence[range]], markers: range, effort: Effort, threads: Threads
+) -> list[Rows]:
+    """These samples of A and of B, with zeros for those past a cohort's end."""
+    inputs = context.equipment.inputs
+    return [
+        (await inputs.load_rows(source, source.chunks_of(spans), markers, effort, threads))(spans)
+        for source, spans in zip(await context.sides(), samples, strict=True)
+    ]
+
+
+def stop_on(context: JobContext, threads: Threads, effort: Effort) -> Stop:
+    """The threads of tile tasks are too few to be held by paused work."""
+    return Stop() if threads is context.equipment.tile_threads else effort.stop
+
+
+def _of_blocks(
+    context: JobContext,
+    wanted: Sequence[Product],
+    counts: bytes,
+    markers: range,
+    left: Rows,
+    right: Rows,
+    stop: Stop,
 ) -> list[Entries]:
     if (first := wanted[0]).limb == SCREEN:
         shares = Share([left], [1], first.left), Share([right], [1], first.right)
         return [kernel.weighted_product(*shares, grm_screen.weights(screen_of(context, counts)), stop)]
-    limbs = limbs_of(context.plan, counts)
+    if not context.plan.rounding and suits_pairs(left, right, len(markers), len(wanted)):
+        codings = [(each.left, each.right) for each in wanted]
+        return [*products_by_pairs(left, right, codings, len(markers), stop)]
+    limbs = limbs_of(context, counts, markers)
     return [
-        encode.raw_product(left, right, (each.left, each.right), context.plan.markers, stop)
+        encode.raw_product(left, right, (each.left, each.right), len(markers), stop)
         if each.limb is None
         else kernel.sum_terms(left, [right], [limbs[each.limb]], stop)
         for each in wanted
     ]
 
 
-def limbs_of(plan: Plan, counts: bytes) -> list[Terms]:
+def limbs_of(context: JobContext, counts: bytes, markers: range) -> list[Terms]:
     """The limbs of the reducer's terms, if it has any. They are quick to make, and large to keep."""
-    return plan.rounding.limbs(plan.reducer.terms(unpack_counts(counts))) if plan.rounding else []
+    if not (isinstance(reducer := context.plan.reducer, GrmReducer) and context.plan.rounding):
+        return []
+    of_all = np.frombuffer(counts, "<i4").reshape(-1, 4)
+    variance = context.kept("the maker's variance", lambda: np.array(reducer.variance(of_all)))
+    terms = reducer.terms_of_some(of_all[markers.start : markers.stop].astype(np.int64), float(variance))
+    return context.plan.rounding.limbs(terms)
 
 
 def screen_of(context: JobContext, counts: bytes) -> grm_screen.Screen:

@@ -9,7 +9,6 @@ from numpy.typing import NDArray
 
 from kinmul.analyses.centring import Centring
 from kinmul.analyses.interface import ExactTile
-from kinmul.analyses.terms import unpack_counts
 from kinmul.arithmetic import kernel
 from kinmul.arithmetic.kernel import Entries
 from kinmul.check.sums import count_codes
@@ -18,6 +17,8 @@ from kinmul.worker.resources.turns import Effort, Threads
 from kinmul.worker.tasks import marker_counts, screening, sketching
 from kinmul.worker.tasks.context import JobContext
 from kinmul.worker.tasks.packing import Products
+from kinmul.worker.tasks.relating.checking import Checker
+from kinmul.worker.tasks.relating.making import Maker
 
 
 async def make(
@@ -27,9 +28,13 @@ async def make(
 
     Any further counting runs on `threads`, which a task names if it has a product's turn.
     """
+    if context.plan.model:
+        exact = await _exact(context, tile, products, effort)
+        exact = await Maker(context, effort).finish(exact, threads)
+        return products, await _lay_out(context, exact, effort)
     if not context.plan.screened:
         return products, await reduce(context, tile, products, effort)
-    exact = await _exact(context, tile, products, effort)
+    exact, threads = await _exact(context, tile, products, effort), threads or context.equipment.tile_threads
     if (recounted := await screening.recount(context, exact, threads, effort)) is None:
         products = [*products, *await screening.other_products(context, exact, threads, effort)]
     return products, await _lay_out(context, replace(exact, products=products, recounted=recounted), effort)
@@ -40,7 +45,9 @@ async def reduce(context: JobContext, tile: int, products: Products, effort: Eff
     if context.plan.reducer.stores_product:
         return np.ascontiguousarray(products[0])
     exact = await _exact(context, tile, products, effort)
-    if len(products) < context.plan.most_products:
+    if context.plan.model:
+        exact = await Checker(context, effort).finish(exact, tile)
+    elif len(products) < context.plan.most_products:
         exact = replace(
             exact, recounted=await sketching.recount(context, tile, products[0], exact.counts, effort)
         )
@@ -76,32 +83,35 @@ async def _lay_out(context: JobContext, exact: ExactTile, effort: Effort) -> NDA
 
 async def _counts(context: JobContext, side: int, span: range, effort: Effort) -> NDArray[np.int64]:
     """How often each code stands in each of these samples' rows. A band is counted once for all its tiles."""
-    if (side, span) not in context.code_counts:
-        context.code_counts[side, span] = np.concatenate(
-            [
-                await context.equipment.tile_threads.run(effort, partial(_count_twice, context, parts))
-                async for _, parts in sketching.read(context, side, span, effort)
-            ]
-        )
-    return context.code_counts[side, span]
+
+    async def count() -> NDArray[np.int64]:
+        counts = np.zeros((len(span), 4), np.int64)
+        for markers in context.plan.marker_spans:
+            async for some, parts in sketching.read(context, side, span, effort, markers):
+                more = await context.equipment.tile_threads.run(effort, partial(_count_twice, context, parts))
+                counts[some.start - span.start : some.stop - span.start] += more
+        return counts
+
+    return await context.of_band("counts", side, span, count, alone=True)
 
 
 async def _totals(context: JobContext, side: int, span: range, effort: Effort) -> NDArray[np.int64]:
-    """What centres these samples. It too is worked out once for all of a band's tiles, on either side."""
-    threads, key = context.equipment.tile_threads, ((context.plan.a, context.plan.b)[side].digest, span)
-    async with context.totalling[key]:
-        if context.centring is None:
-            counts = await marker_counts.fetch(context, effort)
-            context.centring = await threads.run(effort, lambda: Centring.of(unpack_counts(counts)))
-        if key not in context.totals:
-            context.totals[key] = np.concatenate(
-                [
-                    await threads.run(effort, partial(context.centring.totals, part))
-                    async for _, parts in sketching.read(context, side, span, effort)
-                    for part in parts
-                ]
-            )
-    return context.totals[key]
+    """What centres these samples."""
+    threads, counts = context.equipment.tile_threads, await marker_counts.fetch(context, effort)
+    async with context.counting:
+        make = partial(Centring.of, np.frombuffer(counts, "<i4").reshape(-1, 4))
+        centring = context.centring = context.centring or await threads.run(effort, make)
+
+    async def add_up() -> NDArray[np.int64]:
+        return np.concatenate(
+            [
+                await threads.run(effort, partial(centring.totals, part))
+                async for _, parts in sketching.read(context, side, span, effort)
+                for part in parts
+            ]
+        )
+
+    return await context.of_band("totals", side, span, add_up)
 
 
 def _count_twice(context: JobContext, parts: list[NDArray[np.uint8]]) -> NDArray[np.int64]:

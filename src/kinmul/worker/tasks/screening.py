@@ -4,9 +4,7 @@ Its maker recounts the pairs that this product cannot rule out. Its checker find
 `sketching.recount`. If they are too many, the maker computes the other products, and those are checked too.
 """
 
-from collections.abc import Callable
 from functools import partial
-from typing import TypeVar
 
 import numpy as np
 from msgspec.structs import replace
@@ -14,7 +12,7 @@ from numpy.typing import NDArray
 
 from kinmul.analyses import grm_screen, screen
 from kinmul.analyses.interface import ExactTile
-from kinmul.arithmetic.kernel import Entries, Rows, Stop
+from kinmul.arithmetic.kernel import Entries
 from kinmul.arithmetic.kernel.pairs import count_pairs
 from kinmul.planning import planner
 from kinmul.planning.plan import Request
@@ -22,11 +20,9 @@ from kinmul.worker.resources.turns import Effort, Threads
 from kinmul.worker.tasks import marker_counts, products
 from kinmul.worker.tasks.context import JobContext
 
-T = TypeVar("T")
-
 
 async def recount(
-    context: JobContext, tile: ExactTile, threads: Threads | None, effort: Effort
+    context: JobContext, tile: ExactTile, threads: Threads, effort: Effort
 ) -> NDArray[np.integer] | None:
     """The tile's `recounted`, or None if its other products are quicker."""
     plan = context.plan
@@ -41,32 +37,40 @@ async def recount(
         return None
     if not len(pairs):
         return np.empty((0, 7), np.int32)
-    left, right = await _bands(context, tile, effort)
-    counts = await _run(
-        context, threads, effort, lambda stop: count_pairs(left, right, pairs, plan.markers, stop)
-    )
+    samples, places = [[band] for band in _bands(context, tile)], pairs.copy()
+    if plan.splits_markers:  # so rows come from the disk, and only those of the pairs are read
+        for side, first in enumerate((tile.rows.start, tile.columns.start)):
+            rows, places[:, side] = np.unique(first + pairs[:, side], return_inverse=True)
+            samples[side] = [range(row, row + 1) for row in rows.tolist()]
+    counts, stop = np.zeros((len(pairs), 5), np.int32), products.stop_on(context, threads, effort)
+    for markers in plan.marker_spans:
+        left, right = await products.load(context, samples, markers, effort, threads)
+        counts += await threads.run(effort, partial(count_pairs, left, right, places, len(markers), stop))
+        del left, right  # or they would still be held while the next are read
     return np.hstack([pairs, counts])
 
 
 async def _recount_matrix(
-    context: JobContext, tile: ExactTile, threads: Threads | None, effort: Effort
+    context: JobContext, tile: ExactTile, threads: Threads, effort: Effort
 ) -> NDArray[np.integer] | None:
     aside, counts = context.equipment.tile_threads, await marker_counts.fetch(context, effort)
     table = await aside.run(effort, partial(products.screen_of, context, counts))
-    bands, margins = await _bands(context, tile, effort), []
+    samples, markers = [[band] for band in _bands(context, tile)], range(context.plan.markers)
+    bands, margins = await products.load(context, samples, markers, effort, threads), []
     for side, span in enumerate((tile.rows, tile.columns)):
         add_up = partial(grm_screen.sample_margins, table, bands[side])
         margins.append(await context.of_band("margins", side, span, partial(aside.run, effort, add_up)))
     if (pairs := await aside.run(effort, partial(grm_screen.survivors, tile, margins))) is None:
         return None
-    sums = await _run(context, threads, effort, partial(grm_screen.recount, table, bands[0], bands[1], pairs))
+    stop = products.stop_on(context, threads, effort)
+    sums = await threads.run(effort, partial(grm_screen.recount, table, bands[0], bands[1], pairs, stop))
     return np.hstack([pairs, sums])
 
 
 async def other_products(
-    context: JobContext, tile: ExactTile, threads: Threads | None, effort: Effort
+    context: JobContext, tile: ExactTile, threads: Threads, effort: Effort
 ) -> list[Entries]:
-    plan, (left, right) = context.plan, await _bands(context, tile, effort)
+    plan = context.plan
     unscreened = Request(
         a=plan.a,
         b=plan.b,
@@ -74,27 +78,10 @@ async def other_products(
         rounding=plan.rounding and replace(plan.rounding, screen=None),
     )
     others = planner.products_of(unscreened)[1 - plan.most_products :]
-    counts = await marker_counts.fetch(context, effort)
-    return await _run(
-        context, threads, effort, partial(products.of_blocks, context, others, counts, left, right)
-    )
+    return await products.of_bands(context, others, _bands(context, tile), effort, threads)
 
 
-async def _bands(context: JobContext, tile: ExactTile, effort: Effort) -> list[Rows]:
-    """The tile's rows of A and of B, with their padding."""
-    bands = []
-    for source, real, height in zip(
-        await context.sides(), (tile.rows, tile.columns), context.plan.tile_shape, strict=True
-    ):
-        spans = [range(real.start, real.start + height)]
-        bands.append(
-            source.rows(spans, await context.equipment.inputs.load(source, source.chunks_of(spans), effort))
-        )
-    return bands
-
-
-async def _run(context: JobContext, threads: Threads | None, effort: Effort, work: Callable[[Stop], T]) -> T:
-    """On a product's threads, or else on a tile task's. Those are too few to be held by paused work."""
-    if threads:
-        return await threads.run(effort, lambda: work(effort.stop))
-    return await context.equipment.tile_threads.run(effort, lambda: work(Stop()))
+def _bands(context: JobContext, tile: ExactTile) -> list[range]:
+    """The tile's samples of A and of B, with their padding."""
+    firsts = tile.rows.start, tile.columns.start
+    return [range(first, first + size) for first, size in zip(firsts, context.plan.tile_shape, strict=True)]

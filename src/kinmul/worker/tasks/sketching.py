@@ -20,9 +20,10 @@ from kinmul.check.freivalds import Expectation, Sketch
 from kinmul.check.pairs import candidates
 from kinmul.check.pairs import recount as recount_pairs
 from kinmul.check.sums import Sums
+from kinmul.planning.memory import RECOUNTED_CHUNKS
 from kinmul.worker.resources.turns import Effort
 from kinmul.worker.tasks import marker_counts
-from kinmul.worker.tasks.context import JobContext, SketchKey
+from kinmul.worker.tasks.context import ANY_JOB, Awaited, JobContext, SketchKey
 
 CHUNKS_AT_ONCE = 8
 
@@ -42,8 +43,10 @@ def tile_rows(context: JobContext, tile: int) -> tuple[range, range]:
     return rows.of_tile(tile, (down * plan.block_shape[0], across * plan.block_shape[1]), plan.b.samples)
 
 
-async def required(context: JobContext, effort: Effort, *, completed: bool = False) -> list[Required]:
-    """What each of a tile's products must be. A screened tile has only the first, unless `completed`."""
+async def required(
+    context: JobContext, effort: Effort, markers: range, *, completed: bool = False
+) -> list[Required]:
+    """What these markers add to each of a tile's products. A screened tile has one, unless `completed`."""
     plan, each = context.plan, codings.EACH_GENOTYPE
     has_missing = plan.a.missing + plan.b.missing > 0
     pairs = codings.required(plan.reducer.kind, has_missing=has_missing, centred=not plan.rounding)
@@ -52,7 +55,8 @@ async def required(context: JobContext, effort: Effort, *, completed: bool = Fal
     ordinary = [Required(((left,), (right,)), freivalds.expected) for left, right in pairs]
     if not (isinstance(reducer := plan.reducer, GrmReducer) and (rounding := plan.rounding)):
         return ordinary
-    counts = await marker_counts.fetch(context, effort)  # which tests `rounding.markers` too
+    of_all = await marker_counts.fetch(context, effort)  # which tests `rounding.markers` too
+    counts = of_all[16 * markers.start : 16 * markers.stop]
     if has_missing and rounding.markers not in (None, plan.markers):
         ones = terms.of_marker_count(counts, reducer.method)
         ordinary = [Required((each, each), partial(terms.expected, terms=ones))]
@@ -60,7 +64,12 @@ async def required(context: JobContext, effort: Effort, *, completed: bool = Fal
     def expected(limb: int, left: Sketch, right: Sketch) -> list[int]:
         digit = partial(terms.digit, place=limb, places=len(rounding.bounds), bits=rounding.limb_bits)
         digits = partial(terms.of_relationship, counts, reducer.method, rounding.fraction_bits, digit)
-        return terms.expected(left, right, context.kept(limb, digits))
+        if not plan.splits_markers:
+            return terms.expected(left, right, context.kept(limb, digits))
+        if reducer.method != "vanraden":
+            return terms.expected(left, right, digits())
+        variance = context.kept("the check's variance", lambda: np.array(terms.mean_variance(of_all)))
+        return terms.expected(left, right, digits(float(variance)))
 
     def screened(left: Sketch, right: Sketch) -> list[int]:
         return terms.expected(left, right, matrix.product_terms(_summands(context, counts)))
@@ -82,7 +91,9 @@ async def passes(
     context: JobContext, tile: int, products: list[NDArray[np.signedinteger]], effort: Effort
 ) -> bool:
     """Freivalds' test of each of a tile's products."""
-    wanted = await required(context, effort, completed=len(products) > 1)
+    if context.plan.splits_markers:
+        return await _passes_by_spans(context, tile, products, effort)
+    wanted = await required(context, effort, range(context.plan.markers), completed=len(products) > 1)
     for product, entries in zip(wanted, products, strict=True):
         left, right = await _tile_sketches(context, tile, product, effort)
         test = partial(freivalds.passes, entries, left, right, product.expected)
@@ -91,6 +102,39 @@ async def passes(
             return False
         del left, right, test  # or they would still be held while the next are made
     return True
+
+
+async def _passes_by_spans(
+    context: JobContext, tile: int, products: list[NDArray[np.signedinteger]], effort: Effort
+) -> bool:
+    """Its weights serve this one test."""
+    prepared = context.awaited.pop(tile, None)
+    if not prepared or len(prepared.sums) != len(products):
+        prepared = await _awaited(context, tile, effort, completed=len(products) > 1)
+    (left, right), sums = prepared
+    if any(each.shape != (left.shape[1], right.shape[1]) for each in products):
+        return False
+    return sums == await context.equipment.tile_threads.run(
+        effort, lambda: [freivalds.observed(each, left, right) for each in products]
+    )
+
+
+async def _awaited(context: JobContext, tile: int, effort: Effort, *, completed: bool = False) -> Awaited:
+    """sᵀ·C·r is a sum over the markers, so it is added up span by span, under the same weights."""
+    bands, totals = tile_rows(context, tile), np.array(0, object)
+    weights = [freivalds.fresh_weights(len(band)) for band in bands]
+
+    async def part(product: Required, markers: range) -> list[int]:
+        left, right = [
+            await sketch(context, side, bands[side], product.views[side], weights[side], effort, markers)
+            for side in (0, 1)
+        ]
+        return await context.equipment.tile_threads.run(effort, partial(product.expected, left, right))
+
+    for markers in _spans(context):
+        wanted = await required(context, effort, markers, completed=completed)
+        totals = totals + np.array([await part(each, markers) for each in wanted], object)
+    return Awaited(weights, totals.tolist())
 
 
 class Searched(NamedTuple):
@@ -102,7 +146,9 @@ async def passes_packed(
     context: JobContext, tile: int, packed: Sequence[NDArray[np.integer]], room: int, effort: Effort
 ) -> Searched | None:
     """Freivalds' test of a tile's only product as it is packed. None if it must be expanded after all."""
-    [product] = await required(context, effort)
+    if context.plan.splits_markers:
+        return None
+    [product] = await required(context, effort, range(context.plan.markers))
     left, right = await _tile_sketches(context, tile, product, effort)
 
     def test() -> Searched | None:
@@ -137,7 +183,7 @@ async def recount(
         screen = partial(matrix.candidates, entries, allowed, diagonal=spans[0] == spans[1])
         count = partial(matrix.recount, table)
     else:
-        [product] = await required(context, effort)
+        [product] = await required(context, effort, range(plan.markers))
         screen = partial(
             candidates, entries, product.views[0][0], counts, plan.markers, plan.reducer.minimum or 0
         )
@@ -146,15 +192,36 @@ async def recount(
         pairs = pairs[spans[0].start + pairs[:, 0] < spans[1].start + pairs[:, 1]]
     if not len(pairs):
         return np.empty((0, 4 if plan.rounding else 7), np.int64)
-    parts, places = [], []
-    for side, source in enumerate(await context.sides()):
-        indices, within_them = (await _chunking(context, side)).locate(spans[side].start + pairs[:, side])
-        loaded = await equipment.inputs.load(source, indices, effort)
-        await equipment.tile_threads.run(effort, partial(equipment.inputs.verify, source, loaded))
-        parts.append([loaded[index].reshape(-1, -(-plan.markers // 4)) for index in indices])
-        places.append(within_them)
-    found = await equipment.tile_threads.run(effort, partial(count, parts, np.column_stack(places)))
+    samples, chunkings = (
+        pairs + np.array([span.start for span in spans], np.intp),
+        [await _chunking(context, s) for s in (0, 1)],
+    )
+    found = np.zeros((len(pairs), 2 if plan.rounding else 5), np.int64)
+    at_once = max(plan.tile_shape) if plan.splits_markers else RECOUNTED_CHUNKS
+    for some in rows.in_few_chunks(samples, chunkings, at_once):
+        located = [chunkings[side].locate(samples[some, side]) for side in (0, 1)]
+        places = np.column_stack([within_them for _, within_them in located])
+        for markers in _spans(context):
+            parts = [await _chunks(context, side, located[side][0], markers, effort) for side in (0, 1)]
+            found[some] += await equipment.tile_threads.run(effort, partial(count, parts, places))
+            del parts  # or they would still be held while the next are read
     return np.column_stack([pairs, found])
+
+
+async def _chunks(
+    context: JobContext, side: int, indices: Sequence[int], markers: range, effort: Effort
+) -> list[NDArray[np.uint8]]:
+    """All the rows of these chunks, in parts."""
+    source, inputs, threads = (
+        (await context.sides())[side],
+        context.equipment.inputs,
+        context.equipment.tile_threads,
+    )
+    if context.plan.splits_markers:
+        return [await inputs.load_span(source, indices, markers, effort, threads)]
+    loaded = await inputs.load(source, indices, effort)
+    await threads.run(effort, partial(inputs.verify, source, loaded))
+    return [loaded[index].reshape(-1, -(-len(markers) // 4)) for index in indices]
 
 
 async def _allowances(
@@ -170,9 +237,12 @@ async def _allowances(
 
 async def prepare(context: JobContext, tile: int, effort: Effort) -> None:
     """Does all of the check that does not need the tile, so that it is done by the time the tile is."""
-    products = await required(context, effort)
-    async with context.tile_turn(effort):
-        for product in products:
+    await marker_counts.fetch(context, effort)
+    async with context.tile_turn(effort, only_checks=True):
+        if context.plan.splits_markers:
+            context.awaited[tile] = await _awaited(context, tile, effort)
+            return
+        for product in await required(context, effort, range(context.plan.markers)):
             await _tile_sketches(context, tile, product, effort)
 
 
@@ -189,25 +259,34 @@ async def sketch(
     views: tuple[Coding, ...],
     weights: NDArray[np.uint8],
     effort: Effort,
+    markers: range,
 ) -> Sketch:
     """The sums of these rows under each of the codings in `views`, end to end."""
-    sums = Sums(weights, views, context.plan.a.markers)
-    async for samples, parts in read(context, side, span, effort):
+    sums = Sums(weights, views, len(markers))
+    async for samples, parts in read(context, side, span, effort, markers):
         await context.equipment.tile_threads.run(effort, partial(sums.add, samples.start - span.start, parts))
     return sums.sketch()
 
 
 async def read(
-    context: JobContext, side: int, span: range, effort: Effort
+    context: JobContext, side: int, span: range, effort: Effort, markers: range | None = None
 ) -> AsyncIterator[tuple[range, list[NDArray[np.uint8]]]]:
-    """Consecutive samples of `span` with their packed rows, up to the cohort's end."""
+    """Consecutive samples of `span` with their packed rows, up to the cohort's end, by default whole."""
     source, equipment = (await context.sides())[side], context.equipment
     chunking = await _chunking(context, side)
     indices = chunking.holding(span)
+    if markers and context.plan.splits_markers and indices:
+        joined = await equipment.inputs.load_span(source, indices, markers, effort, equipment.tile_threads)
+        yield chunking.cut_joined(span, joined)
+        return
     for start in range(0, len(indices), CHUNKS_AT_ONCE):
         loaded = await equipment.inputs.load(source, indices[start : start + CHUNKS_AT_ONCE], effort)
         await equipment.tile_threads.run(effort, partial(equipment.inputs.verify, source, loaded))
         yield chunking.cut(span, loaded)
+
+
+def _spans(context: JobContext) -> list[range]:
+    return rows.covering(context.plan.marker_spans, context.plan.a.markers)
 
 
 async def _chunking(context: JobContext, side: int) -> rows.Chunking:
@@ -227,22 +306,30 @@ async def _tile_sketches(context: JobContext, tile: int, product: Required, effo
         SketchKey(context.job, context.epoch, cohort.digest, span, views)
         for cohort, span, views in zip(cohorts, tile_rows(context, tile), product.views, strict=True)
     )
-    keys = left, right._replace(second=left == right)
+    keys = [left, right._replace(second=left == right)]
+    if (panel := context.plan.panel_side) is not None:
+        keys[panel] = keys[panel]._replace(job=ANY_JOB, epoch=0, missing=cohorts[panel].missing)
     return [await _band_sketch(context, side, key, effort) for side, key in enumerate(keys)]
 
 
 async def _band_sketch(context: JobContext, side: int, key: SketchKey, effort: Effort) -> Sketch:
-    """A band's sketch, made once and used for all its tiles. That is safe because its weights stay secret."""
+    """A band's sketch, made once for all its tiles, and a panel's for those of later jobs too.
+
+    That is safe because its weights stay secret. A right tile passes whatever they are, so it says nothing of
+    them. The first wrong tile therefore meets weights that are as good as fresh, and they are then forgotten.
+    """
     async with context.sketching[key]:
         if not isinstance(known := context.equipment.sketches.get(key), Sketch):
             weights = freivalds.fresh_weights(len(key.rows))
-            known = await sketch(context, side, key.rows, key.codings, weights, effort)
-            context.equipment.sketches.put(key, known, known.sums.nbytes)
+            known = await sketch(
+                context, side, key.rows, key.codings, weights, effort, range(context.plan.markers)
+            )
+            context.equipment.sketches.put(key, known, known.sums.nbytes + known.weights.nbytes)
     return known
 
 
 def _forget_sketches(context: JobContext) -> None:
     """A failed check says something about the weights, and may have been their fault."""
     for key in context.equipment.sketches.keys():  # noqa: SIM118 (not a dict)
-        if key.job == context.job:
+        if key.job in (context.job, ANY_JOB):
             context.equipment.sketches.discard(key)

@@ -113,7 +113,7 @@ async def _verify_tile(context: JobContext, segment: SegmentWriter, task: Check,
             if piece.kind == "spoiled":  # perhaps by this machine, so it is for an audit to lay the blame
                 return Ending(status="wrong", faults=(piece,))
             return Ending(status="short", faults=(piece,))
-        async with context.tile_turn(effort):
+        async with context.tile_turn(effort, only_checks=True):
             entries = await finishing.check(context, task.tile, piece, effort)
         stored = stored_part(context.plan, piece)
         if entries is None:

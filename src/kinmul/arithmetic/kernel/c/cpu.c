@@ -1,7 +1,7 @@
 #include "kernel.h"
 
 /* It changes with kernel.h, so that a library from before a `git pull` is not used. */
-const int interface_4 = 1;
+const int interface_5 = 1;
 
 /* Which paths this CPU, and its operating system, can run. */
 #if defined(__x86_64__)

@@ -1,4 +1,4 @@
-/* KING's five counts, and sums of terms, for single pairs of packed rows. pairs.py says what they are. */
+/* KING's five counts, joint counts, and sums of terms, for single pairs of packed rows. pairs.py says what they are. */
 #include <stdint.h>
 #include <string.h>
 
@@ -87,6 +87,44 @@ INLINE int count(const uint8_t *const (*rows)[2], int64_t pairs, int64_t width, 
     }
     return 0;
 }
+
+/* Adds, for 2 · half words, how often a is called, is 1 and is 2 where b is each of those. */
+INLINE void add_joint(const word *a, const word *b, int64_t half, int32_t out[3][3]) {
+    uint64_t sums[9] = {0};
+    for (int64_t i = 0; i < half; i++) {
+        uint64_t a_low = lows(a[i], a[half + i]), a_high = highs(a[i], a[half + i]);
+        uint64_t b_low = lows(b[i], b[half + i]), b_high = highs(b[i], b[half + i]);
+        uint64_t x[3] = {~(a_low & a_high), a_low & ~a_high, a_high & ~a_low};
+        uint64_t y[3] = {~(b_low & b_high), b_low & ~b_high, b_high & ~b_low};
+#pragma GCC unroll 9
+        for (int n = 0; n < 9; n++) sums[n] += __builtin_popcountll(x[n / 3] & y[n % 3]);
+    }
+    for (int n = 0; n < 9; n++) out[n / 3][n % 3] += sums[n];
+}
+
+/* Of each of `many` rows with each of `few`, which stay in the cache. `out` starts as zeros. */
+INLINE int count_joint(const uint8_t *const *many, int64_t height, const uint8_t *const *few, int64_t count,
+                       int64_t width, int32_t (*out)[3][3]) {
+    int64_t rest = width % 128, whole = width - rest;
+    uint64_t ends[2][16];
+    memset(ends, 0xFF, sizeof ends); /* missing calls */
+    for (int64_t row = 0; row < height; row++)
+        for (int64_t other = 0; other < count; other++, out++) {
+            add_joint((const word *)many[row], (const word *)few[other], whole / 16, *out);
+            memcpy(ends[0], many[row] + whole, rest), memcpy(ends[1], few[other] + whole, rest);
+            add_joint(ends[0], ends[1], 8, *out);
+        }
+    return 0;
+}
+
+#define COUNT_JOINT(path, features)                                                                        \
+    __attribute__((target(features))) int path##_count_joint(const uint8_t *const *many, int64_t height,   \
+                                                             const uint8_t *const *few, int64_t count,     \
+                                                             int64_t width, int32_t (*out)[3][3]) {        \
+        return count_joint(many, height, few, count, width, out);                                          \
+    }
+COUNT_JOINT(vpopcnt, "avx512vpopcntdq,avx512vl")
+COUNT_JOINT(popcnt, "popcnt,bmi")
 
 __attribute__((target("avx512vpopcntdq,avx512vl"))) int
 vpopcnt_count_pairs(const uint8_t *const (*rows)[2], int64_t pairs, int64_t width, int32_t (*out)[5]) {

@@ -6,7 +6,7 @@
 #include "paths.h"
 #include <math.h>
 
-enum { LANES = 8, STRETCH = 256 };
+enum { LANES = 8, STRETCH = 768, LINE = 16 }; /* four stretches of doubles fit the first cache */
 
 /* A row of floats as doubles, with zeros up to STRETCH. */
 INLINE void widen(const float *restrict from, int64_t count, double *restrict to) {
@@ -14,45 +14,67 @@ INLINE void widen(const float *restrict from, int64_t count, double *restrict to
     for (int64_t i = count; i < STRETCH; i++) to[i] = 0;
 }
 
+/* A stretch of four rows, and of the four that are read next. The basis comes from memory, so those are
+ * fetched a line at a time while these are multiplied. */
+struct four {
+    const float *rows[4], *next[4];
+    float padded[4][STRETCH];
+};
+
+/* Rows past the last repeat it, and numbers past the end of a row are zeros. */
+INLINE void choose(struct four *four, const float *rows, int64_t top, int64_t count, int64_t apart, int64_t size) {
+    EACH(i, 4) {
+        four->rows[i] = rows + SMALLER(top + i, count - 1) * apart;
+        four->next[i] = top + 4 < count ? four->rows[i] + 4 * apart : rows + i * apart + STRETCH;
+        if (size == STRETCH) continue;
+        memset(four->padded[i], 0, sizeof four->padded[i]);
+        four->rows[i] = memcpy(four->padded[i], four->rows[i], size * sizeof(float));
+    }
+}
+
 #if defined(__x86_64__)
 /* Adds to `lanes` the products of a stretch of four rows of A with that of each of `count` rows of B. */
-AVX512 static void dots_avx512(double (*a)[STRETCH], double (*b)[STRETCH], int64_t count, double *lanes) {
+AVX512 static void dots_avx512(const struct four *a, double (*b)[STRETCH], int64_t count, double *lanes) {
     for (int64_t top = 0; top < count; top += 4) {
         __m512d sums[4][4];
         EACH(i, 16) sums[i / 4][i % 4] = _mm512_loadu_pd(lanes + (i / 4 * 16 + top + i % 4) * LANES);
-        for (int t = 0; t < STRETCH; t += LANES) EACH(i, 16) sums[i / 4][i % 4] =
-            _mm512_fmadd_pd(_mm512_load_pd(a[i / 4] + t), _mm512_load_pd(b[top + i % 4] + t), sums[i / 4][i % 4]);
+        for (int t = 0; t < STRETCH; t += LANES) EACH(i, 4) {
+            __m512d wide = _mm512_cvtps_pd(_mm256_loadu_ps(a->rows[i] + t));
+            __builtin_prefetch(a->next[i] + t, 0, 2);
+            EACH(j, 4) sums[i][j] = _mm512_fmadd_pd(wide, _mm512_load_pd(b[top + j] + t), sums[i][j]);
+        }
         EACH(i, 16) _mm512_storeu_pd(lanes + (i / 4 * 16 + top + i % 4) * LANES, sums[i / 4][i % 4]);
     }
 }
 
-AVX2 static void dots_avx2(double (*a)[STRETCH], double (*b)[STRETCH], int64_t count, double *lanes) {
-    for (int64_t top = 0; top < count; top += 2) for (int half = 0; half < LANES; half += 4) {
-        __m256d sums[4][2];
-        EACH(i, 8) sums[i / 2][i % 2] = _mm256_loadu_pd(lanes + (i / 2 * 16 + top + i % 2) * LANES + half);
-        for (int t = half; t < STRETCH; t += LANES) EACH(i, 8) sums[i / 2][i % 2] =
-            _mm256_fmadd_pd(_mm256_load_pd(a[i / 2] + t), _mm256_load_pd(b[top + i % 2] + t), sums[i / 2][i % 2]);
-        EACH(i, 8) _mm256_storeu_pd(lanes + (i / 2 * 16 + top + i % 2) * LANES + half, sums[i / 2][i % 2]);
+AVX2 static void dots_avx2(const struct four *a, double (*b)[STRETCH], int64_t count, double *lanes) {
+    for (int64_t top = 0; top < count; top += 4) for (int pair = 0; pair < 4; pair += 2) FOR(half, 2) {
+        double *own = lanes + (pair * 16 + top) * LANES + 4 * half;
+        __m256d sums[2][4];
+        EACH(i, 8) sums[i / 4][i % 4] = _mm256_loadu_pd(own + (i / 4 * 16 + i % 4) * LANES);
+        for (int t = 4 * half; t < STRETCH; t += LANES) EACH(i, 2) {
+            __m256d wide = _mm256_cvtps_pd(_mm_loadu_ps(a->rows[pair + i] + t));
+            __builtin_prefetch(a->next[pair + i] + (half * STRETCH + t) / 2, 0, 2);
+            EACH(j, 4) sums[i][j] = _mm256_fmadd_pd(wide, _mm256_load_pd(b[top + j] + t), sums[i][j]);
+        }
+        EACH(i, 8) _mm256_storeu_pd(own + (i / 4 * 16 + i % 4) * LANES, sums[i / 4][i % 4]);
     }
 }
 #endif
 
-typedef void dotter(double (*)[STRETCH], double (*)[STRETCH], int64_t, double *);
+typedef void dotter(const struct four *, double (*)[STRETCH], int64_t, double *);
 
 /* `lanes` is (rows of A rounded up to 4, 16, LANES), and B has up to 16 rows. */
 INLINE int64_t inner(const float *a, int64_t a_rows, const float *b, int64_t b_rows, int64_t length,
                      int64_t apart, double *lanes, dotter *dots) {
-    _Alignas(64) double left[4][STRETCH] = {0}, right[16][STRETCH] = {0};
+    _Alignas(64) double right[16][STRETCH] = {0};
+    struct four left;
     for (int64_t first = 0; first < length; first += STRETCH) {
-        int64_t count = SMALLER(STRETCH, length - first);
-        FOR(j, b_rows) widen(b + j * apart + first, count, right[j]);
+        int64_t size = SMALLER(STRETCH, length - first);
+        FOR(j, b_rows) widen(b + j * apart + first, size, right[j]);
         for (int64_t top = 0; top < a_rows; top += 4) {
-            FOR(i, SMALLER(4, a_rows - top)) {
-                const float *row = a + (top + i) * apart + first;
-                EACH(line, STRETCH / 16) __builtin_prefetch(row + STRETCH + 16 * line, 0, 2);
-                widen(row, count, left[i]);
-            }
-            dots(left, right, b_rows, lanes + top * 16 * LANES);
+            choose(&left, a + first, top, a_rows, apart, size);
+            dots(&left, right, b_rows, lanes + top * 16 * LANES);
         }
     }
     return 0;
@@ -74,31 +96,31 @@ AVX2 int64_t avx2_inner(const float *a, int64_t a_rows, const float *b, int64_t 
 INLINE int64_t combine(const double *weights, int64_t outputs, const float *rows, int64_t count, int64_t length,
                        int64_t apart, float *out) {
     int64_t padded = (count + 7) / 8 * 8;
-    _Alignas(64) double some[8][STRETCH] = {0};
-    double(*restrict sums)[STRETCH] = aligned_alloc(64, outputs * sizeof *sums);
-    if (!sums) return -1;
-    for (int64_t first = 0; first < length; first += STRETCH) {
-        int64_t size = SMALLER(STRETCH, length - first);
-        FOR(j, outputs) widen(out + j * apart + first, size, sums[j]);
-        for (int64_t top = 0; top < count; top += 8) {
-            FOR(i, SMALLER(8, count - top)) {
-                const float *row = rows + (top + i) * apart + first;
-                EACH(line, STRETCH / 16) __builtin_prefetch(row + STRETCH + 16 * line, 0, 2);
-                widen(row, size, some[i]);
-            }
-            FOR(j, outputs) {
-                double by[8];
-                EACH(i, 8) by[i] = weights[j * padded + top + i];
-                FOR(t, STRETCH) {
-                    double sum = sums[j][t];
-                    EACH(i, 8) sum = __builtin_fma(by[i], some[i][t], sum);
-                    sums[j][t] = sum;
+    _Alignas(64) double sums[4][STRETCH] = {0};
+    struct four some;
+    for (int64_t first = 0; first < length; first += STRETCH) for (int64_t own = 0; own < outputs; own += 4) {
+        int64_t size = SMALLER(STRETCH, length - first), height = SMALLER(4, outputs - own);
+        FOR(j, height) widen(out + (own + j) * apart + first, size, sums[j]);
+        for (int64_t top = 0; top < count; top += 4) {
+            choose(&some, rows + first, top, count, apart, size);
+            const float *from[4] = {some.rows[0], some.rows[1], some.rows[2], some.rows[3]};
+            double by[4][4];
+            EACH(i, 16) by[i / 4][i % 4] = weights[SMALLER(own + i / 4, outputs - 1) * padded + top + i % 4];
+            for (int64_t line = 0; line < STRETCH; line += LINE) {
+                EACH(i, 4) __builtin_prefetch(some.next[i] + line, 0, 2);
+                _Pragma("GCC ivdep") _Pragma("GCC unroll 1") FOR(t, LINE) {
+                    double wide[4];
+                    EACH(i, 4) wide[i] = from[i][line + t];
+                    EACH(j, 4) {
+                        double sum = sums[j][line + t];
+                        EACH(i, 4) sum = __builtin_fma(by[j][i], wide[i], sum);
+                        sums[j][line + t] = sum;
+                    }
                 }
             }
         }
-        FOR(j, outputs) FOR(t, size) out[j * apart + first + t] = sums[j][t] + 0.0; /* never -0 */
+        FOR(j, height) FOR(t, size) out[(own + j) * apart + first + t] = sums[j][t] + 0.0; /* never -0 */
     }
-    free(sums);
     return 0;
 }
 ON_EACH_PATH(combine,

@@ -10,9 +10,9 @@
 
 #if defined(__x86_64__)
 #include <immintrin.h>
-#define AVX512_FEATURES "avx512bw,avx512dq,avx512vl,avx512vnni,fma,prefer-vector-width=512"
+#define AVX512_FEATURES "avx512bw,avx512dq,avx512vl,avx512vnni,bmi2,fma,prefer-vector-width=512"
 #define AVX512 __attribute__((target(AVX512_FEATURES)))
-#define AVX2 __attribute__((target("avx2,fma")))
+#define AVX2 __attribute__((target("avx2,bmi2,fma")))
 /* Exports the inline function `name` as avx512vnni_name and avx2_name. */
 #define ON_EACH_PATH(name, parameters, ...)                                                                  \
     AVX512 int64_t avx512vnni_##name parameters { return name(__VA_ARGS__); }                                \

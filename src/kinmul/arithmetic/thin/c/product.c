@@ -6,7 +6,7 @@
  *   codes    [slab][panel][32 lines][32 outputs] words. Bits 2p and up of byte i hold term 4p + i of the line
  *   bytes    [slab][panel][128 quartets][32 outputs] words. Byte i holds term i of the quartet
  *   entries  for a matrix that is mostly zero. They are found as output << 36 | term << 8 | value, and then
- *            sorted by slab as output << 13 | term in the slab << 4 | value
+ *            sorted into cells
  */
 #include "paths.h"
 
@@ -131,13 +131,21 @@ struct operands {
 };
 
 typedef void expander(const uint32_t *codes, const uint8_t *coding, uint32_t *bytes);
+/* The slab that comes next, and its bytes for each quartet. To fetch it all at once would stall the core. */
+struct coming {
+    const char *start;
+    int64_t step;
+};
+
 /* One slab of a panel, by the digits of GROUP columns. A sum is at most 512 · 127 · 128 < 2²³. */
-typedef void tiler(const uint32_t *bytes, const int8_t *digits, int64_t run, int32_t (*sums)[PANEL]);
+typedef void tiler(const uint32_t *bytes, const int8_t *digits, int64_t run, struct coming next,
+                   int32_t (*sums)[PANEL]);
 
 /* `reach` is the share's largest entry, at most 127. */
 INLINE int64_t multiply(const struct form *form, int64_t reach, const struct operands *of, expander *expand,
                         tiler *tile) {
-    int64_t groups = (of->columns + GROUP - 1) / GROUP, run = 32767 / (2 * 128 * reach);
+    int64_t groups = (of->columns + GROUP - 1) / GROUP, run = 32768 / (2 * 128 * reach);
+    int64_t size = (form->kind == CODES ? 4 : 16) * LINES * PANEL, step = (size / QUARTETS - 1) / groups + 1;
     int8_t *digits = aligned_alloc(64, groups * GROUP * DIGITS * APART);
     _Alignas(64) uint32_t expanded[QUARTETS * PANEL];
     _Alignas(64) int32_t sums[GROUP * DIGITS][PANEL];
@@ -153,14 +161,13 @@ INLINE int64_t multiply(const struct form *form, int64_t reach, const struct ope
         FOR(panel, form->panels) {
             int64_t at = (slab * form->panels + panel) * LINES * PANEL;
             const uint32_t *bytes = form->kind == CODES ? expanded : (uint32_t *)form->data + 4 * at;
-            int64_t size = form->kind == CODES ? 4 * LINES * PANEL : 16 * LINES * PANEL;
             const char *next = (char *)form->data + (slab * form->panels + panel + 1) * size;
             if (form->kind == CODES) expand((uint32_t *)form->data + at, form->coding, expanded);
             FOR(group, groups) {
-                FOR(i, SMALLER(64, size / 64 / groups)) __builtin_prefetch(next + group * size / groups + 64 * i, 0, 2);
+                struct coming own = {next + group * step * QUARTETS, step};
                 FOR(c, GROUP) EACH(i, 4)
                     __builtin_prefetch(of->sums + (group * GROUP + c) * of->sums_apart + panel * PANEL + 8 * i);
-                tile(bytes, digits + group * GROUP * DIGITS * APART, run, sums);
+                tile(bytes, digits + group * GROUP * DIGITS * APART, run, own, sums);
                 FOR(c, SMALLER(GROUP, of->columns - group * GROUP)) {
                     int64_t *restrict to = of->sums + (group * GROUP + c) * of->sums_apart + panel * PANEL;
                     int32_t(*digit)[PANEL] = sums + c * DIGITS; /* the first two together are under 2³¹ */
@@ -173,49 +180,81 @@ INLINE int64_t multiply(const struct form *form, int64_t reach, const struct ope
     return 0;
 }
 
-typedef int32_t narrow[16];
-typedef int64_t wide[16];
-typedef void adder(const narrow from, int64_t value, wide to);
+/* Some entries of one output that have one value and lie in one span of terms. All cells are as long, so
+ * their loop has no branch to guess. A term counts from 1 in its span, and 0 is none. */
+enum { SPAN = 4096, CELL = 14 };
+struct cell {
+    uint32_t output : 28, value : 4;
+    uint16_t terms[CELL];
+};
 
-/* `sorted` is zeros at first: where each slab's entries end, and then the entries. */
-INLINE int64_t sort_entries(const uint64_t *found, int64_t count, int64_t slabs, uint32_t *sorted) {
-    uint32_t *ends = sorted, *entries = sorted + slabs, before = 0;
-    FOR(n, count) ends[(found[n] >> 8 & 0xFFFFFFF) / SLAB]++;
-    FOR(slab, slabs) before += ends[slab], ends[slab] = before - ends[slab];
-    FOR(n, count) {
-        uint32_t term = found[n] >> 8 & 0xFFFFFFF;
-        entries[ends[term / SLAB]++] = (found[n] >> 36) << 13 | term % SLAB << 4 | (found[n] & 15);
+/* `runs` has a number for each span, output and value from 1 to `values`. */
+struct listing {
+    const uint64_t *found;
+    int64_t count, outputs, values;
+    int64_t *runs;
+};
+
+INLINE int64_t *run_of(const struct listing *of, uint64_t entry) {
+    return of->runs + ((entry >> 8 & 0xFFFFFFF) / SPAN * of->outputs + (entry >> 36)) * of->values + (entry & 15) - 1;
+}
+
+INLINE int64_t count_entries(const struct listing *of) {
+    FOR(n, of->count) ++*run_of(of, of->found[n]);
+    return 0;
+}
+ON_EACH_PATH(count_entries, (const struct listing *of), of)
+
+/* `runs` says where each begins, in places for terms, and the cells are zeros. */
+INLINE int64_t sort_entries(const struct listing *of, struct cell *cells) {
+    FOR(n, of->count) {
+        uint64_t entry = of->found[n], at = (*run_of(of, entry))++;
+        cells[at / CELL].output = entry >> 36, cells[at / CELL].value = entry & 15;
+        cells[at / CELL].terms[at % CELL] = 2 * (1 + (entry >> 8 & 0xFFFFFFF) % SPAN); /* x86 scales by 8 at most */
     }
     return 0;
 }
-ON_EACH_PATH(sort_entries, (const uint64_t *found, int64_t count, int64_t slabs, uint32_t *sorted), found, count,
-             slabs, sorted)
+ON_EACH_PATH(sort_entries, (const struct listing *of, struct cell *cells), of, cells)
 
-/* Sixteen columns at a time. */
-INLINE int64_t multiply_entries(const struct form *form, const struct operands *of, adder *add) {
-    int64_t outputs = form->panels * PANEL, slabs = (of->terms + SLAB - 1) / SLAB;
-    const uint32_t *ends = form->data, *entries = ends + slabs;
-    _Alignas(64) narrow thin[SLAB];
-    wide *sums = aligned_alloc(128, outputs * sizeof(wide));
+/* GROUP columns at a time. `ends` says where each span's cells end. A cell's product is under 14 · 15 · 2²³. */
+INLINE int64_t multiply_entries(const struct form *form, const int64_t *ends, const struct operands *of) {
+    typedef int32_t narrow __attribute__((vector_size(4 * GROUP)));
+    typedef int64_t wide __attribute__((vector_size(8 * GROUP)));
+    int64_t outputs = form->panels * PANEL;
+    narrow thin[1 + SPAN] = {0};
+    wide *sums = aligned_alloc(64, outputs * sizeof(wide));
     if (!sums) return -1;
-    for (int64_t first = 0; first < of->columns; first += 16) {
-        int64_t columns = SMALLER(16, of->columns - first), n = 0;
+    for (int64_t first = 0; first < of->columns; first += GROUP) {
+        const struct cell *cells = form->data, *cell = cells;
+        const int32_t *from[GROUP];
+        EACH(c, GROUP) from[c] = of->thin + SMALLER(first + c, of->columns - 1) * of->thin_apart;
         memset(sums, 0, outputs * sizeof(wide));
-        FOR(slab, slabs) {
-            int64_t terms = SMALLER(SLAB, of->terms - slab * SLAB), end = ends[slab];
-            if (!slab || terms < SLAB) memset(thin, 0, sizeof thin);
-            FOR(c, columns) FOR(t, terms) thin[t][c] = of->thin[(first + c) * of->thin_apart + slab * SLAB + t];
-            for (; n < end; n++) add(thin[entries[n] >> 4 & (SLAB - 1)], entries[n] & 15, sums[entries[n] >> 13]);
+        for (int64_t top = 0; top < of->terms; top += SPAN) {
+            int64_t terms = SMALLER(SPAN, of->terms - top);
+            FOR(t, terms) EACH(c, GROUP) ((int32_t *)(thin + 1))[GROUP * t + c] = from[c][top + t];
+            memset(thin + 1 + terms, 0, (SPAN - terms) * sizeof(narrow)); /* a row's padding is missing calls */
+            for (const struct cell *end = cells + ends[top / SPAN]; cell < end; cell++) {
+                narrow sum = {0};
+                __builtin_prefetch(cell + 64);
+                EACH(i, CELL) sum += *(narrow *)((int64_t *)thin + cell->terms[i]);
+                sums[cell->output] += __builtin_convertvector(sum * (int32_t)cell->value, wide);
+            }
         }
-        for (int64_t top = 0; top < outputs; top += PANEL) FOR(c, columns) FOR(i, PANEL)
-            of->sums[(first + c) * of->sums_apart + top + i] += sums[top + i][c];
+        FOR(c, SMALLER(GROUP, of->columns - first)) {
+            int64_t *to = of->sums + (first + c) * of->sums_apart;
+            FOR(i, outputs) to[i] += sums[i][c];
+        }
     }
     free(sums);
     return 0;
 }
+ON_EACH_PATH(multiply_entries, (const struct form *form, const int64_t *ends, const struct operands *of), form,
+             ends, of)
 
 #if defined(__x86_64__)
-int64_t avx2_usable(void) { return __builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma"); }
+int64_t avx2_usable(void) {
+    return __builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi2") && __builtin_cpu_supports("fma");
+}
 
 int64_t avx512vnni_usable(void) {
     return __builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512dq") &&
@@ -237,10 +276,12 @@ AVX512 static void expand_avx512(const uint32_t *codes, const uint8_t *coding, u
     }
 }
 
-AVX512 static void tile_avx512(const uint32_t *bytes, const int8_t *digits, int64_t run, int32_t (*sums)[PANEL]) {
+AVX512 static void tile_avx512(const uint32_t *bytes, const int8_t *digits, int64_t run, struct coming next,
+                             int32_t (*sums)[PANEL]) {
     __m512i totals[GROUP * DIGITS][2];
     EACH(i, 2 * GROUP * DIGITS) totals[i / 2][i % 2] = _mm512_setzero_si512();
     FOR(q, QUARTETS) {
+        EACH(i, 2) __builtin_prefetch(next.start + q * next.step + i * (next.step / 2), 0, 2);
         __m512i share[2] = {_mm512_loadu_si512(bytes + q * PANEL), _mm512_loadu_si512(bytes + q * PANEL + 16)};
         EACH(d, GROUP * DIGITS) {
             __m512i four = _mm512_set1_epi32(word_at(digits + d * APART + 4 * q));
@@ -259,13 +300,15 @@ AVX2 static void expand_avx2(const uint32_t *codes, const uint8_t *coding, uint3
     }
 }
 
-/* Sums stay in 16 bits for `run` quartets, each of which adds at most 2 · 128 · reach. */
-AVX2 static void tile_avx2(const uint32_t *bytes, const int8_t *digits, int64_t run, int32_t (*sums)[PANEL]) {
+/* Sums stay in 16 bits for `run` quartets, each of which adds from -256 · reach to 254 · reach. */
+AVX2 static void tile_avx2(const uint32_t *bytes, const int8_t *digits, int64_t run, struct coming next,
+                             int32_t (*sums)[PANEL]) {
     memset(sums, 0, sizeof(int32_t[GROUP * DIGITS][PANEL]));
     FOR(top, 2) FOR(half, 2) for (int64_t first = 0; first < QUARTETS; first += run) {
         __m256i totals[6][2];
         EACH(i, 12) totals[i / 2][i % 2] = _mm256_setzero_si256();
         for (int64_t q = first; q < SMALLER(QUARTETS, first + run); q++) {
+            __builtin_prefetch(next.start + ((2 * top + half) * QUARTETS + q) * (next.step / 4), 0, 2);
             const __m256i *from = (const __m256i *)(bytes + q * PANEL) + 2 * half;
             __m256i share[2] = {_mm256_loadu_si256(from), _mm256_loadu_si256(from + 1)}, pairs;
             EACH(d, 6) {
@@ -282,24 +325,6 @@ AVX2 static void tile_avx2(const uint32_t *bytes, const int8_t *digits, int64_t 
     }
 }
 
-AVX512 static inline void add_avx512(const narrow from, int64_t value, wide to) {
-    EACH(i, 2) ((__m512i *)to)[i] +=
-        _mm512_mul_epi32(_mm512_cvtepi32_epi64(((const __m256i *)from)[i]), _mm512_set1_epi64(value));
-}
-
-AVX2 static inline void add_avx2(const narrow from, int64_t value, wide to) {
-    EACH(i, 4) ((__m256i *)to)[i] +=
-        _mm256_mul_epi32(_mm256_cvtepi32_epi64(((const __m128i *)from)[i]), _mm256_set1_epi64x(value));
-}
-
-AVX512 int64_t avx512vnni_multiply_entries(const struct form *form, const struct operands *of) {
-    return multiply_entries(form, of, add_avx512);
-}
-
-AVX2 int64_t avx2_multiply_entries(const struct form *form, const struct operands *of) {
-    return multiply_entries(form, of, add_avx2);
-}
-
 AVX512 int64_t avx512vnni_multiply(const struct form *form, int64_t reach, const struct operands *of) {
     return multiply(form, reach, of, expand_avx512, tile_avx512);
 }
@@ -312,11 +337,13 @@ AVX2 int64_t avx2_multiply(const struct form *form, int64_t reach, const struct 
 #if defined(__linux__) && (__GNUC__ >= 11 || __clang_major__ >= 12)
 #define AMX __attribute__((target(AVX512_FEATURES ",amx-tile,amx-int8")))
 
-AMX static void tile_amx(const uint32_t *bytes, const int8_t *digits, int64_t run, int32_t (*sums)[PANEL]) {
+AMX static void tile_amx(const uint32_t *bytes, const int8_t *digits, int64_t run, struct coming next,
+                             int32_t (*sums)[PANEL]) {
     __asm__ volatile("" ::: "memory"); /* GCC does not know that the unit reads and writes memory */
     _tile_zero(0);
     _tile_zero(1);
     for (int64_t q = 0; q < QUARTETS; q += 16) {
+        FOR(i, (next.step + 3) / 4) __builtin_prefetch(next.start + q * next.step + 64 * i, 0, 2);
         _tile_loadd(2, digits + 4 * q, APART);
         _tile_loadd(3, bytes + q * PANEL, 4 * PANEL);
         _tile_dpbsud(0, 2, 3);

@@ -67,13 +67,13 @@ def _lacking(config: Config, objects: Objects) -> set[str]:
 
     async def open_indexes() -> None:
         store = Store(config)
-        for cohort, digest in cohorts:
+        for cohort, digest, shared_samples in cohorts:
             try:
                 index = await store.get_chunk(keys.cohort_chunk(cohort, digest), digest)
             except Corrupt:
                 found.add(keys.cohort_chunk(cohort, digest))
                 continue
-            listed = (keys.cohort_chunk(cohort, chunk) for chunk in read_index(index.packed))
+            listed = (keys.cohort_chunk(cohort, chunk) for chunk in read_index(index.packed, shared_samples))
             found.update(key for key in listed if key not in present)
 
     asyncio.run(open_indexes())

@@ -1,0 +1,176 @@
+"""The regression of each marker on the samples' components, which gives PC-Relate its model of ancestry.
+
+The components are first made orthogonal among the training samples, in their order, with a mean of 0 and a
+mean square of 1. That changes no prediction, and makes each slope a mean. A missing call stands for its
+marker's mean.
+
+In the answer a sample has 1 if it trained and else 0, and then its components. A marker has its mean count,
+and then its slopes. Columns beyond the components that were kept are zero.
+"""
+
+import math
+
+import numpy as np
+from blake3 import blake3
+from numpy.typing import NDArray
+
+from kinmul.analyses.steps import standardised
+from kinmul.analyses.steps.ancestry_model import LARGEST
+from kinmul.analyses.steps.interface import Analysis, Answer, Genotypes, NoAnswer, Steps
+from kinmul.analyses.steps.standardised import Standardised
+from kinmul.arithmetic.thin import dense
+from kinmul.arithmetic.thin.dense import Matrix, Vectors
+from kinmul.arithmetic.thin.step import Over, Plane
+
+CANDIDATES = 16
+LEAST_FREQUENCY = 0.01  # of a marker in the search. Rarer alleles would make components of single samples
+ABOVE_NOISE = 1.25  # times the largest eigenvalue that chance gives. Linkage raises that a little
+SAMPLES_EACH = 15  # at least, for each component. One that is noise adds 0.5 / samples to a kinship's scatter
+LEAST_EFFECT = 0.002  # on some pair's kinship. In a large cohort, linkage makes components that have less
+MOST_OF_ONE = 0.5  # a component that is mostly one sample would explain away that sample's relatives
+# The roots of Chebyshev's sixth polynomial between 0 and 1. Passes with these shares of the noise's largest
+# eigenvalue as shifts raise a component that is just `ABOVE_NOISE` 160 times more than any of the noise.
+_SHIFTS = (0.371, 0.629, 0.146, 0.854, 0.017, 0.983)
+_DEPENDENT = 1e-5  # a vector that has no more of its length outside the earlier ones is dropped
+
+
+class Regression(Analysis, frozen=True, tag="regression"):
+    """On given components. Its numbers are the samples' part of a model, as in `ancestry_model.py`."""
+
+    components: int = CANDIDATES
+
+    takes_numbers = True
+    needs_autosomes = True
+    answers_by_marker = True
+    quantity = "Regressions of the genotypes on principal components"
+
+    @property
+    def answer_columns(self) -> int:
+        return 1 + self.components
+
+    def planes(self, over: Over, *, has_missing: bool) -> tuple[Plane, ...]:
+        return standardised.planes_of(has_missing) if over == "samples" else ()
+
+    def steps(self, genotypes: Genotypes, numbers: Vectors | None) -> Steps[Answer]:
+        assert numbers is not None
+        given = numbers.ravel()[: genotypes.samples * self.answer_columns].reshape(genotypes.samples, -1).T
+        if not ((np.abs(given) < 1e15).all() and np.isin(given[0], (0, 1)).all() and given[0].any()):
+            raise NoAnswer("its second cohort does not hold components; use `--method pc-relate --pcs FILE`")
+        frequencies = yield from standardised.frequencies(genotypes, trains := given[0] > 0)
+        return (yield from self._regressed(genotypes, frequencies, trains, given[1:]))
+
+    def usual_products(self) -> tuple[int, int]:
+        return 2, max(1, self.components)
+
+    def working_bytes(self, samples: int, markers: int) -> int:
+        return 40 * self.answer_columns * (samples + markers)
+
+    def describe_missing_calls(self) -> str:
+        return "A missing call was taken to be its marker's mean among the training samples."
+
+    def describe_reduction(self) -> str:
+        return "Each marker was fitted by least squares among the training samples."
+
+    def _regressed(
+        self, genotypes: Genotypes, frequencies: Vectors, trains: NDArray[np.bool_], scores: Vectors
+    ) -> Steps[Answer]:
+        count, means = int(trains.sum()), 2 * standardised.unfolded(frequencies)
+        constant = np.ones((1, genotypes.samples), np.float32)
+        scores = _orthonormal(np.vstack([constant, scores]), trains)[1:] * np.float32(math.sqrt(count))
+        if len(scores) + 1 >= count:
+            raise NoAnswer(
+                f"{len(scores)} components would explain all genotypes of the {count:,} training samples; "
+                "ask for fewer with --pcs, or name more samples with --train"
+            )
+        if np.abs(scores).max(initial=0) > LARGEST:
+            raise NoAnswer(
+                f"the components of sample {np.abs(scores).max(axis=0).argmax() + 1:,} lie thousands of "
+                "times further out than the training samples'; check the file of --pcs"
+            )
+        by_sample, by_marker = (
+            np.zeros((self.answer_columns, len(each)), np.float32) for each in (trains, means)
+        )
+        by_sample[0], by_marker[0] = trains, means
+        if len(scores):
+            sums = yield from Standardised(genotypes, frequencies).transposed_times(scores * trains)
+            by_sample[1 : 1 + len(scores)] = scores
+            by_marker[1 : 1 + len(scores)] = sums * (np.sqrt(means * (1 - means / 2)) / count)
+        return Answer(by_sample.T[:0], by_sample.T, by_marker.T)
+
+
+class Ancestry(Regression, frozen=True, tag="ancestry"):
+    """On those principal components that stand out from the noise, which a few passes find.
+
+    The others would take fifteen times as long to converge, and would explain nothing.
+    """
+
+    training: bytes | None = None  # a bit for each sample, from the lowest of each byte. None is everybody
+
+    takes_numbers = False
+
+    def trains(self, samples: int) -> NDArray[np.bool_]:
+        if self.training is None:
+            return np.ones(samples, bool)
+        return np.unpackbits(np.frombuffer(self.training, np.uint8), count=samples, bitorder="little") > 0
+
+    def planes(self, over: Over, *, has_missing: bool) -> tuple[Plane, ...]:
+        return standardised.planes_of(has_missing)
+
+    def steps(self, genotypes: Genotypes, numbers: Vectors | None) -> Steps[Answer]:
+        rates = yield from standardised.call_rates(genotypes)
+        if not (trains := self.trains(genotypes.samples) & (rates > 0)).any():
+            raise NoAnswer("no training sample has any call")
+        frequencies = yield from standardised.frequencies(genotypes, trains)
+        scores = yield from self._outstanding(genotypes, frequencies, trains, rates)
+        return (yield from self._regressed(genotypes, frequencies, trains, scores))
+
+    def usual_products(self) -> tuple[int, int]:
+        return 2 * len(_SHIFTS) + 4, self.components
+
+    def describe_reduction(self) -> str:
+        return (
+            f"Of the first {self.components} components at markers with a minor allele frequency from "
+            f"{LEAST_FREQUENCY:g}, those were used whose eigenvalues exceeded the Marchenko-Pastur limit "
+            f"{ABOVE_NOISE:g} times, and which could change a kinship by {LEAST_EFFECT:g}. "
+            f"{super().describe_reduction()}"
+        )
+
+    def _outstanding(
+        self, genotypes: Genotypes, frequencies: Vectors, trains: NDArray[np.bool_], rates: Matrix
+    ) -> Steps[Vectors]:
+        """Every sample's projection onto each component that stands out."""
+        common, count = np.abs(frequencies) >= LEAST_FREQUENCY, int(trains.sum())
+        if count < SAMPLES_EACH or not common.any():
+            return np.empty((0, genotypes.samples), np.float32)
+        z, markers = Standardised(genotypes, np.where(common, frequencies, 0)), int(common.sum())
+        noise = (root := 1 + math.sqrt(count / markers)) * root  # Marchenko and Pastur's largest eigenvalue
+        rows = _arbitrary(self.components, genotypes.samples)
+        for shift in (*_SHIFTS, 0):
+            block = _orthonormal(rows * trains, trains)
+            images = (yield from z.times((yield from z.transposed_times(block)))) / markers
+            rows = (images - shift * noise * block).astype(np.float32)
+        projected = dense.inner(block, rows)
+        values, mixtures = dense.eigen((projected + projected.T) / 2)
+        largest = np.square(dense.combine(mixtures, block)).max(axis=1)
+        matters = (largest < MOST_OF_ONE) & (values * largest / 2 >= LEAST_EFFECT)
+        kept = np.flatnonzero((values > ABOVE_NOISE * noise) & matters)[: count // SAMPLES_EACH]
+        return np.asarray(dense.combine(mixtures, rows)[kept] / np.where(rates > 0, rates, 1), np.float32)
+
+
+def _arbitrary(count: int, size: int) -> Vectors:
+    """The same on every machine, and in every version of numpy."""
+    return np.frombuffer(blake3(b"ancestry").digest(count * size), np.int8).reshape(count, size) + np.float32(
+        0.5
+    )
+
+
+def _orthonormal(rows: Vectors, among: NDArray[np.bool_]) -> Vectors:
+    """Gram and Schmidt's method, with inner products over these samples alone."""
+    basis, count = np.empty_like(rows), 0
+    for row in rows[:, None]:
+        before = dense.inner(row * among, row)[0, 0]
+        for _ in range(2 if count else 0):
+            row = dense.combine(-dense.inner(basis[:count], row * among).T, basis[:count], row)
+        if (square := dense.inner(row * among, row)[0, 0]) > _DEPENDENT * _DEPENDENT * before:
+            basis[count], count = row[0] / np.float64(math.sqrt(square)), count + 1
+    return basis[:count]

@@ -1,0 +1,262 @@
+"""The jobs that lead to PC-Relate: KING for a training set, components, the regression, and last the pairs.
+
+The model of ancestry is uploaded as the last job's second cohort, so it is as durable and as private as one.
+That cohort's steps record each choice.
+"""
+
+import math
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass, field, replace
+from numbers import Integral
+from typing import Any, Literal, TypeAlias, cast
+
+import numpy as np
+from numpy.typing import NDArray
+
+from kinmul.analyses.grm import Method
+from kinmul.analyses.kinship import FIRST_DEGREE, THIRD_DEGREE
+from kinmul.analyses.steps import ancestry_model
+from kinmul.analyses.steps.interface import Answer, as_codes
+from kinmul.analyses.steps.pca import MOST_COMPONENTS
+from kinmul.arithmetic.thin.dense import Vectors
+from kinmul.client import pca, requests
+from kinmul.client.cohorts.cohort import Cohort
+from kinmul.client.cohorts.inputs import Input
+from kinmul.client.connection import Client
+from kinmul.client.export.pcs import GivenComponents
+from kinmul.client.job import Job, ResultT
+from kinmul.client.requests import Computing, Monitor, PreparedJob, deleted_if_refused
+from kinmul.client.results.components import Scores
+from kinmul.client.results.grm import RelationshipMatrix, SparseRelationshipMatrix
+from kinmul.client.results.pairs import Pairs, unrelated_rows
+from kinmul.client.transport.service import validated
+from kinmul.data.cohorts.name_lists import listed_in
+from kinmul.data.cohorts.reading import NameList, Reading
+from kinmul.data.cohorts.source import Source
+from kinmul.data.labels import Step
+from kinmul.data.packing import pack
+from kinmul.errors import KinmulError, Refused
+from kinmul.protocol import models, numbers
+
+Pcs: TypeAlias = int | str | os.PathLike[str] | Scores | NDArray[np.floating]
+# KING scatters by about 1 / √markers between strangers. So many times that lets nearly all of them train.
+_SCATTERS = 4
+
+
+@dataclass(frozen=True)
+class Adjusting:
+    """A method, with the options by which PC-Relate allows for ancestry."""
+
+    method: str
+    pcs: Pcs | None = None
+    train: pca.Training | None = None
+
+    def __post_init__(self) -> None:
+        if self.method != "pc-relate" and (self.pcs is not None or self.train is not None):
+            raise Refused("bad-input", "--pcs and --train are options of PC-Relate; add --method pc-relate")
+
+
+def request_pairs(
+    client: Client,
+    a: Input,
+    b: Input | None,
+    reading: Reading,
+    computing: Computing,
+    monitor: Monitor,
+    how: Adjusting,
+    *,
+    minimum: float | None,
+    all_chromosomes: bool,
+    new: bool = False,
+) -> PreparedJob[Pairs]:
+    """By either method."""
+    if how.method == "king":
+        return requests.request_kinship(
+            client,
+            a,
+            b,
+            reading,
+            computing,
+            monitor,
+            minimum=minimum,
+            all_chromosomes=all_chromosomes,
+            new=new,
+        )
+    if how.method != "pc-relate":
+        raise Refused("bad-input", f"the method is 'king' or 'pc-relate', not {how.method!r}")
+    if new:
+        raise Refused("bad-input", "a batch changes all of PC-Relate's pairs; leave out --new")
+    if b is not None:
+        raise Refused("bad-input", "PC-Relate finds the pairs within one cohort; leave out B, or merge them")
+    return _request(client, a, reading, computing, monitor, how, "pc-relate", minimum, all_chromosomes)
+
+
+def request_matrix(
+    client: Client,
+    a: Input,
+    reading: Reading,
+    computing: Computing,
+    monitor: Monitor,
+    how: Adjusting,
+    *,
+    cutoff: float | None,
+    all_chromosomes: bool,
+) -> PreparedJob[RelationshipMatrix | SparseRelationshipMatrix]:
+    """By any method."""
+    if how.method != "pc-relate":
+        asked, method = (client, a, reading, computing, monitor), cast(Method, how.method)
+        return requests.request_grm(*asked, method=method, cutoff=cutoff, all_chromosomes=all_chromosomes)
+    if cutoff is None:
+        raise Refused("bad-input", "PC-Relate's matrix is sparse; give a cutoff, such as --sparse 0.05")
+    return _request(client, a, reading, computing, monitor, how, "pc-relate-grm", cutoff, all_chromosomes)
+
+
+def _request(
+    client: Client,
+    a: Input,
+    reading: Reading,
+    computing: Computing,
+    monitor: Monitor,
+    how: Adjusting,
+    reducer: Literal["pc-relate", "pc-relate-grm"],
+    minimum: float | None,
+    all_chromosomes: bool,
+) -> PreparedJob[ResultT]:
+    """Runs all jobs but the last. Any mistake in the options shows before the upload."""
+    validated(models.Submission, a="a", minimum=minimum, **vars(computing))
+    components = _count_or_given(how.pcs)
+    chosen = how.train if how.train is None or pca._is_mask(how.train) else listed_in(how.train)
+    stored = requests._store(
+        client, a, None, replace(reading, autosomes_if_known=not all_chromosomes), monitor
+    )
+    stages = _Stages(client, stored.cohorts[0], reading, computing, monitor, all_chromosomes)
+    with deleted_if_refused(stored.uploaded):
+        model, count = stages.model(components, chosen)
+    both = requests._Stored([stored.cohorts[0], model], [*stored.uploaded, model])
+    fields = {
+        "reducer": reducer,
+        "minimum": minimum,
+        "pcs": count or None,
+        "all_chromosomes": all_chromosomes,
+    }
+    return requests._request(client, both, reading, computing, **fields)
+
+
+def _count_or_given(pcs: Pcs | None) -> int | GivenComponents | None:
+    if isinstance(pcs, int | Integral) and not isinstance(pcs, bool):
+        if not 0 <= int(pcs) <= MOST_COMPONENTS:
+            raise Refused("bad-input", f"--pcs takes a number from 0 to {MOST_COMPONENTS}, and not {pcs}")
+        return int(pcs)
+    if isinstance(pcs, Scores):
+        ids = pcs.labelled
+        return GivenComponents(f"job {ids.job}", pcs.scores.astype(float), ids.row_samples, ids.row_families)
+    if isinstance(pcs, str | os.PathLike):
+        return GivenComponents.read(os.fspath(pcs))
+    return None if pcs is None else GivenComponents.of_array(pcs)
+
+
+@dataclass(frozen=True)
+class _Stages:
+    client: Client
+    cohort: Cohort
+    reading: Reading
+    computing: Computing
+    monitor: Monitor
+    all_chromosomes: bool
+    steps: list[Step] = field(default_factory=list)
+
+    def model(
+        self, components: int | GivenComponents | None, chosen: NameList | pca.Training | None
+    ) -> tuple[Cohort, int]:
+        """The stored model, and its number of components."""
+        scores, origin = np.empty((self.cohort.shape[0], 0), np.float32), None
+        if isinstance(components, GivenComponents):
+            labels = self.cohort.labels()
+            scores = components.of_cohort(len(scores), labels.samples, labels.families)
+            origin, components = components.name, 0
+        _require_samples(components or scores.shape[1], len(scores))
+        rows = self._training(chosen)
+        _require_samples(components or scores.shape[1], len(rows))
+        if components is None:
+            fitted = self._run_steps([], reducer="ancestry", train=numbers.to_text(rows))
+        else:
+            if components:
+                found = self._run_steps([], reducer="pca", pcs=components, train=numbers.to_text(rows))
+                scores, origin = np.nan_to_num(found.scores), found.outline.job
+            self._record("pca" if components else "pcs", origin, len(scores), components=scores.shape[1])
+            given = np.column_stack([np.isin(np.arange(len(scores)), rows), scores])
+            with _deleted_afterwards(self._upload("components", self._in_rows(given))) as held:
+                fitted = self._run_steps([held], reducer="regression", pcs=scores.shape[1] or None)
+        answer: Answer = fitted._answer
+        count = int(answer.by_sample[:, 1:].any(axis=0).sum())
+        if components is None and count == fitted.shape[1]:
+            self.monitor.note(f"All of the first {count} components show ancestry. --pcs N takes more.")
+        trained = int(np.count_nonzero(answer.by_sample[:, 0]))
+        self._record(fitted.outline.reducer, fitted.outline.job, trained, components=count)
+        parts = answer.by_marker.T[: 1 + count], self._in_rows(answer.by_sample[:, : 1 + count])
+        return self._upload("ancestry", np.vstack(parts)), count
+
+    def _training(self, chosen: NameList | pca.Training | None) -> NDArray[np.integer]:
+        if chosen is not None:
+            rows = pca._training_rows(self.cohort, chosen, self.monitor)
+            self._record("train", chosen.file if isinstance(chosen, NameList) else None, len(rows))
+            return rows
+        cutoff = min(max(THIRD_DEGREE, round(_SCATTERS / math.sqrt(self.cohort.shape[1]), 4)), FIRST_DEGREE)
+        pairs = self._run([], self.computing, reducer="kinship", minimum=cutoff)
+        rows = np.array(unrelated_rows(pairs, cutoff), np.int64)
+        self._record("king", pairs.outline.job, self.cohort.shape[0])
+        self._record("unrelated", cutoff, len(rows))
+        return rows
+
+    def _run_steps(self, second: list[Cohort], **fields: object) -> Any:
+        """A code that the user has named is meant for the pairs."""
+        coded = self.computing.scheme == "polynomial"
+        computing = Computing(scheme="polynomial" if coded else "uncoded", reuse=self.computing.reuse)
+        return self._run(second, computing, **fields)
+
+    def _run(self, second: list[Cohort], computing: Computing, **fields: object) -> Any:
+        stored, fields["all_chromosomes"] = requests._Stored([self.cohort, *second], ()), self.all_chromosomes
+        job: Job[Any] = requests._request(self.client, stored, self.reading, computing, **fields).submit()
+        self.monitor.follow(job)
+        return job.result()
+
+    def _record(self, step: str, value: float | str | None, samples: int, **counts: int) -> None:
+        self.steps.append(Step(step, value, samples, self.cohort.shape[1], counts))
+
+    def _in_rows(self, by_sample: Vectors) -> Vectors:
+        return ancestry_model.in_rows(by_sample, self.cohort.shape[1])
+
+    def _upload(self, what: str, rows: Vectors) -> Cohort:
+        packed = pack(as_codes(rows))
+        source = Source(
+            name=what,
+            samples=len(packed),
+            markers=rows.shape[1],
+            read=lambda lo, hi: packed[lo:hi],
+            missing="pairwise",
+            files=(what,),
+            steps=tuple(self.steps),
+        )
+        return self.client.upload(source)
+
+
+def _require_samples(components: int, training: int) -> None:
+    """With their mean, so many components would leave no residual."""
+    if training < components + 2:
+        fewer = "ask for fewer with --pcs, or " * bool(components)
+        raise Refused(
+            "bad-input",
+            f"PC-Relate with {components} components needs at least {components + 2} unrelated training "
+            f"samples, and there are {training}; {fewer}give more samples",
+        )
+
+
+@contextmanager
+def _deleted_afterwards(cohort: Cohort) -> Iterator[Cohort]:
+    try:
+        yield cohort
+    finally:
+        with suppress(KinmulError):
+            cohort.delete()

@@ -1,0 +1,69 @@
+"""Sends and fetches the blocks in which a large cohort has its sample IDs."""
+
+import base64
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
+from functools import partial
+from itertools import chain
+
+from kinmul.client.transport.service import FAULTY_COORDINATOR, ServiceConnection
+from kinmul.data import id_blocks
+from kinmul.data.id_blocks import BlockedIds
+from kinmul.data.threads import in_order
+from kinmul.errors import Corrupt
+from kinmul.protocol import label_digests, models
+from kinmul.protocol.ids import MOST_BLOCKS, MOST_SENT_BYTES, Blocks, SentBlocks, Side, WantedBlocks
+
+STREAMS = 3
+READS = 3  # tries at what arrives damaged
+
+
+def set_apart(completion: models.Completion) -> tuple[models.Completion, list[bytes]]:
+    """The completion without its sample IDs if they are many, and the blocks to send before it."""
+    samples, families = completion.labels.samples, completion.labels.families
+    if not samples or len(samples) <= id_blocks.MOST_IN_ONE_PIECE:
+        return completion, []
+    if len(samples) > id_blocks.MOST_SAMPLES:
+        raise id_blocks.too_many(len(samples))
+    digest = label_digests.of_ids(samples, families)
+    labels = completion.labels.model_copy(update={"samples": None, "families": None})
+    return completion.model_copy(update={"labels": labels, "ids": digest}), id_blocks.pack(
+        samples, families, digest
+    )
+
+
+def send(service: ServiceConnection, upload_id: str, digest: str | None, blocks: Sequence[bytes]) -> None:
+    if not digest:
+        return
+    step = min(MOST_BLOCKS, MOST_SENT_BYTES // max(map(len, blocks)))
+
+    def send_some(first: int) -> None:
+        texts = [base64.b64encode(block).decode() for block in blocks[first : first + step]]
+        sent = SentBlocks(digest=digest, first=first, blocks=texts)
+        service.call(type(None), "POST", f"/uploads/{upload_id}/ids", sent, work_s=2)
+
+    list(in_order(send_some, range(0, len(blocks), step), STREAMS))
+
+
+def open_blocks(
+    service: ServiceConnection, owner: str, samples: int, digest: str, side: Side | None = None
+) -> BlockedIds:
+    """`owner` is the path of a cohort, or of a job whose `side` is meant. Nothing is fetched yet."""
+    return BlockedIds(samples, digest, partial(_fetch, service, owner, digest, side))
+
+
+def _fetch(
+    service: ServiceConnection, owner: str, digest: str, side: Side | None, numbers: list[int]
+) -> Iterator[bytes]:
+    def fetch_some(at: int) -> list[bytes]:
+        asked = WantedBlocks(blocks=numbers[at : at + MOST_BLOCKS])
+        for _ in range(READS):
+            answer = service.call(Blocks, "POST", f"{owner}/ids", asked, query={"side": side}, work_s=1)
+            with suppress(ValueError):
+                found = list(zip(asked.blocks, map(base64.b64decode, answer.blocks), strict=True))
+                if all(id_blocks.is_sealed(digest, *each) for each in found):
+                    return [block for _, block in found]
+        name = owner.rpartition("/")[2]
+        raise Corrupt(f"{name} has other sample IDs than were uploaded; {FAULTY_COORDINATOR}")
+
+    return chain.from_iterable(in_order(fetch_some, range(0, len(numbers), MOST_BLOCKS), STREAMS))

@@ -1,0 +1,60 @@
+"""Fits PC-Relate's model again from the researcher's own files.
+
+The components and the training set come from the result's .pcs file, since they are choices and not results.
+"""
+
+from pathlib import Path
+
+import numpy as np
+
+from kinmul.client.transport.transfer import in_parallel
+from kinmul.client.verify import recheck_pc_relate
+from kinmul.client.verify.recheck_pc_relate import Floats
+from kinmul.client.verify.sampling import Numbers, only
+from kinmul.data.cohorts.source import Source
+from kinmul.errors import Corrupt, Refused
+
+
+class Model:
+    def __init__(self, source: Source, path: Path) -> None:
+        self._source, self._designs = source, _read(path, source)
+        trained = self._designs[:, :1].copy()
+        self._designs[:, 0] = 1
+        weights = self._designs * trained
+
+        def part(span: tuple[int, int]) -> Floats:
+            return recheck_pc_relate.totals(source.packed(*span), weights[slice(*span)], source.markers)
+
+        totals = sum(in_parallel(part, list(source.spans())), start=np.zeros((2, 1, 1)))
+        self._coefficients = recheck_pc_relate.coefficients(weights, *totals)
+
+    def restrict(self, rows: Numbers) -> Source:
+        """From now on it has only these samples, which it returns."""
+        self._source, self._designs = only(self._source, rows), self._designs[rows]
+        return self._source
+
+    def kinships(self, *spans: range) -> tuple[Floats, Floats]:
+        """Between two ranges of samples, and the most by which kinmul may differ from each."""
+        packed = [self._source.packed(span.start, span.stop) for span in spans]
+        designs = [self._designs[span.start : span.stop] for span in spans]
+        return recheck_pc_relate.kinships(packed, designs, self._coefficients)
+
+
+def rounded_up(difference: float) -> float:
+    """The next power of ten, as the tolerance to report."""
+    return float(f"1e{np.ceil(np.log10(max(difference, 1e-7))):.0f}")
+
+
+def _read(path: Path, source: Source) -> Floats:
+    if not path.is_file():
+        raise Refused("bad-input", f"{path}, which has PC-Relate's components, is absent; fetch it again")
+    try:
+        lines = [line.split("\t") for line in path.read_text("utf-8").split("\n")[1:-1]]
+        table = np.array([line[2:] for line in lines], np.float64, ndmin=2)
+        if not (table.size and np.isfinite(table).all() and np.isin(table[:, 0], (0, 1)).all()):
+            raise ValueError("it has a field that is no component")
+    except ValueError as error:
+        raise Corrupt(f"{path} is damaged ({error}); fetch it again") from None
+    if len(table) != source.samples:
+        raise Refused("bad-input", f"{path} has {len(table):,} samples, and the input {source.samples:,}")
+    return table

@@ -1,0 +1,73 @@
+"""The arithmetic of `kinmul verify` for PC-Relate: the regression and every pair again, in plain float64.
+
+It shares no code with the workers or their check. A sample's design is 1 and then its components.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+Floats = NDArray[np.float64]
+Packed = NDArray[np.uint8]
+
+_BYTES = 128  # of each row at a time
+_CALLS = np.array([[byte >> shift & 3 for shift in (0, 2, 4, 6)] for byte in range(256)], np.uint8)
+
+
+def totals(packed: Packed, weights: Floats, markers: int) -> Floats:
+    """(2, terms, markers): these samples' copies and missing calls, times each column of weights."""
+    slabs = (_calls(packed, start, markers) for start in range(0, packed.shape[1], _BYTES))
+    return np.dstack([weights.T @ np.stack([calls % 3, calls == 3], dtype=np.float64) for calls in slabs])
+
+
+def coefficients(weights: Floats, copies: Floats, missing: Floats) -> Floats:
+    """By least squares, with a marker's mean for a missing call. Weights are the designs that train."""
+    means = copies[0] / np.maximum(weights[:, 0].sum() - missing[0], 1)
+    return np.asarray(np.linalg.pinv(weights.T @ weights) @ (copies + missing * means))
+
+
+def kinships(
+    packed: Sequence[Packed], designs: Sequence[Floats], coefficients: Floats
+) -> tuple[Floats, Floats]:
+    """Of one side's samples with the other's, and the most by which kinmul may differ from each."""
+    sums, sizes = np.zeros((2, *map(len, packed))), [np.zeros((4, len(each))) for each in packed]
+    # An expected count is rounded to 2⁻¹⁹, and so in effect is each slope. Float32 adds the rest.
+    errors = [2.0**-19 * (1 + (each.shape[1] + 3) / 32) * np.abs(each).sum(axis=1) for each in designs]
+    for start in range(0, packed[0].shape[1], _BYTES):
+        some = coefficients[:, 4 * start : 4 * (start + _BYTES)]
+        left, right = (
+            _factors(
+                _calls(packed[side], start, coefficients.shape[1]),
+                designs[side] @ some,
+                errors[side],
+                sizes[side],
+            )
+            for side in (0, 1)
+        )
+        sums += left @ right.mT
+    (own, steep, doubtful, many), other = sizes[0][:, :, None], sizes[1]
+    above = errors[0][:, None] * other[0] + errors[1] * own + 2 * (doubtful + other[2])
+    below = errors[0][:, None] * steep + errors[1] * other[1] + 0.2 * (many + other[3])
+    with np.errstate(divide="ignore", invalid="ignore"):
+        values = sums[0] / sums[1]
+        return values, (above + np.abs(values) * below) / np.maximum(sums[1] - below, 0)
+
+
+def _factors(calls: Packed, expected: Floats, errors: Floats, sizes: Floats) -> Floats:
+    """The residuals and deviations. To `sizes` it adds what an error in the expected counts multiplies.
+
+    Those are Σ|residual| and Σ 1 / deviation, and for the markers that may count or not, since they lie
+    within that error of the limit, Σ|residual| and their number.
+    """
+    inside = np.where(calls < 3, 0.98 - np.abs(expected - 1), -1)
+    both = np.stack([calls - expected, np.sqrt(np.maximum(expected * (2 - expected), 0.039))])
+    size, doubtful, counts = np.abs(both[0]) + errors[:, None], np.abs(inside) <= errors[:, None], inside > 0
+    sizes += [each.sum(axis=1) for each in (size * counts, counts / both[1], size * doubtful, doubtful)]
+    both *= counts
+    return both
+
+
+def _calls(packed: NDArray[np.uint8], start: int, markers: int) -> NDArray[np.uint8]:
+    calls = _CALLS.take(packed[:, start : start + _BYTES], axis=0)
+    return calls.reshape(len(packed), -1)[:, : markers - 4 * start]

@@ -1,0 +1,78 @@
+"""The regular work for the jobs that run in one process: ticks, and telling workers what they may drop."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Awaitable, Callable
+
+from kinmul.coordinator.jobs.owned import OwnedJob
+from kinmul.errors import Unavailable
+from kinmul.ledger.records.segments import job_of
+from kinmul.planning import costs
+from kinmul.pool.sessions import TICK_S, Pool, WorkerSession
+
+log = logging.getLogger(__name__)
+
+LEFTOVERS_EVERY_S = 1.0
+ARCHIVED_EVERY_S = 10.0
+MANY_TILES = 20_000  # setting up a job of so many holds the event loop for about 50 ms
+
+
+class Tender:
+    def __init__(self, pool: Pool) -> None:
+        self._pool = pool
+        self._started: set[OwnedJob] = set()
+        self._large_start = asyncio.Lock()
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            group.create_task(repeat(self._tick, lambda: TICK_S))
+            group.create_task(repeat(self._release_leftovers, lambda: LEFTOVERS_EVERY_S))
+            group.create_task(repeat(self._release_archived, lambda: ARCHIVED_EVERY_S))
+
+    async def see_through(self, job: OwnedJob) -> None:
+        """Returns and raises as `OwnedJob.run` does."""
+        if costs.tile_count(job.claim.plan) > MANY_TILES:
+            await self._start_in_turn(job)
+        self._started.add(job)
+        try:
+            await job.run()
+        finally:
+            self._started.discard(job)
+
+    async def _start_in_turn(self, job: OwnedJob) -> None:
+        """Large jobs that were claimed together are set up one by one, with time for all else in between."""
+        await self._large_start.acquire()
+        began = time.thread_time()
+        job.tick()
+        asyncio.get_running_loop().call_later(2 * (time.thread_time() - began), self._large_start.release)
+
+    async def _tick(self) -> None:
+        self._pool.tick()
+        for job in list(self._started):
+            job.tick()
+
+    async def _release_leftovers(self) -> None:
+        """A worker reports them until it has been told, so a release that is lost is sent again."""
+        jobs, found = {job.claim.job_id: job for job in self._started}, dict[OwnedJob, list[WorkerSession]]()
+        for session in self._pool.sessions.values():
+            for holding in session.holdings if session.answering else ():
+                job = jobs.get(job_of(holding.job))
+                if job and holding.epoch < job.claim.epoch:
+                    found.setdefault(job, []).append(session)
+        for job, sessions in found.items():
+            await job.release_leftovers(sessions)
+
+    async def _release_archived(self) -> None:
+        for job in list(self._started):
+            await job.release_archived()
+
+
+async def repeat(step: Callable[[], Awaitable[None]], pause_s: Callable[[], float]) -> None:
+    while True:
+        try:
+            await step()
+        except Unavailable as error:
+            log.warning("%s", error)
+            await asyncio.sleep(0.2)
+        await asyncio.sleep(pause_s())

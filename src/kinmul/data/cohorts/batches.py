@@ -1,0 +1,102 @@
+"""Gives a batch of new samples the markers of the cohort that it is to join, and joins their rows."""
+
+from collections.abc import Sequence
+from dataclasses import replace
+from functools import cache
+from itertools import accumulate
+from typing import Any
+
+import numpy as np
+
+from kinmul.arithmetic.kernel import Packed
+from kinmul.data.cohorts import absent
+from kinmul.data.cohorts.alignment import match
+from kinmul.data.cohorts.reading import Reading
+from kinmul.data.cohorts.source import Source, describe
+from kinmul.data.cohorts.sources import Genotypes, read_source
+from kinmul.data.cohorts.view import Numbers, View
+from kinmul.data.labels import SourceLabels, pedigree_of
+from kinmul.data.packing import MISSING, ZEROS, pack
+from kinmul.data.tallies import Weights
+from kinmul.errors import Refused
+
+
+def fit(cohort: View, batch: Source, reading: Reading) -> Source:
+    """A batch that differs is aligned if `reading` says so, and else refused.
+
+    The cohort's markers cannot change, so the batch gets missing calls at those that cannot be matched.
+    """
+    try:
+        return match(cohort, batch, align=False)[1]
+    except Refused:
+        if not reading.align:
+            raise
+    batch = absent.settle_sites(cohort, batch, reading)[1]
+    matched, batch = match(cohort, batch, align=True, allow_marker_loss=reading.allow_marker_loss)
+    if not (isinstance(matched, View) and (lacking := cohort.markers - matched.markers)):
+        return batch
+    what = f"{batch.name} and {cohort.name} ({describe(matched.steps[-1].counts)}): --align matches"
+    reading.refuse_loss(matched.markers, cohort.markers, what, "check that both are on the same genome build")
+    if batch.missing == "refuse":
+        raise Refused(
+            "bad-input",
+            f"{what} {matched.markers:,} of the cohort's {cohort.markers:,} markers; pass --missing pairwise "
+            f"to give the new samples missing calls at the other {lacking:,}",
+        )
+    columns = np.full(cohort.markers, ZEROS)
+    columns[matched.columns] = np.arange(matched.markers)
+    spread, gaps = batch.take(columns.tolist()), pack(MISSING * (columns == ZEROS)[None])
+    whole = replace(
+        spread,
+        read=lambda lo, hi: spread.read(lo, hi) | gaps,
+        labels=replace(batch.labels, markers=cohort.labels.markers),
+    )
+    return whole.after("append", cohort.origin, {"markers_without_calls": lacking})
+
+
+def stacked(parts: Sequence[Source]) -> Source:
+    """Their rows one below the other, without labels. Each part still refuses its own missing calls."""
+    *starts, end = accumulate((part.samples for part in parts), initial=0)
+
+    def read(lo: int, hi: int) -> Packed:
+        rows = [
+            part.packed(max(0, lo - start), hi - start)
+            for part, start in zip(parts, starts, strict=True)
+            if lo <= start + part.samples and start <= hi
+        ]
+        return np.concatenate(rows) if rows[1:] else rows[0]
+
+    return replace(parts[0], samples=end, read=read, missing="pairwise", labels=SourceLabels())
+
+
+def read_grown(first: Genotypes, batches: Sequence[Genotypes], reading: Reading) -> Source:
+    """What uploading and appending these has made. Its samples and calls are yet to be filtered."""
+    each = replace(reading.by_calls(), keep=None, remove=None)
+    old = read_source(first, replace(each, align=False))
+    described: dict[str, Any] = {name: getattr(old, name) for name in ("name", "labels", "report", "steps")}
+    cohort = View.of(_AllSamples(old), np.arange(old.samples), **described)
+    parts = [old, *(fit(cohort, read_source(batch, each), each) for batch in batches)]
+    ids = [part.labels for part in parts]
+    labels = SourceLabels(
+        [iid for own in ids for iid in own.samples or ()] if all(own.samples for own in ids) else None,
+        [fid for part in parts for fid in part.labels.families or ["0"] * part.samples]
+        if any(own.families for own in ids)
+        else None,
+        old.labels.markers,
+        pedigree_of(part.labels.pedigree or "U" * part.samples for part in parts),
+    )
+    return replace(stacked(parts), labels=labels)
+
+
+class _AllSamples:
+    """A source as a `Countable`, for a view that has all its samples."""
+
+    def __init__(self, source: Source) -> None:
+        self._source, self.markers = source, source.markers
+        self._counts = cache(source.count_codes)
+
+    def count_codes(self, rows: Numbers, columns: Numbers) -> Numbers:
+        return self._counts()[columns]
+
+    def tally(self, rows: Numbers, weights: Weights) -> Numbers:
+        return self._source.tally(weights)

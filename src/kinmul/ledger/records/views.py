@@ -1,0 +1,36 @@
+"""Turning a view into a cohort with chunks of its own. Both steps may be repeated."""
+
+from kinmul.config import Config
+from kinmul.ledger.database import Database
+from kinmul.ledger.records import room
+from kinmul.ledger.records.cohorts import OWN, ROOM_LEFT
+from kinmul.ledger.records.limits import ONE_AT_A_TIME, WITHIN_QUOTA, over_quota
+from kinmul.ledger.records.room import RESERVING, UPLOAD_FITS, store_full
+
+_CHARGE = f"""
+{ONE_AT_A_TIME}
+{RESERVING}
+UPDATE cohorts SET size_bytes = size_bytes + %(size)s, copied = true
+WHERE {OWN} AND state = 'ready' AND NOT copied AND {WITHIN_QUOTA} AND {UPLOAD_FITS};
+SELECT {WITHIN_QUOTA} AS fits, stored_bytes(%(user)s) AS stored, {ROOM_LEFT}
+FROM cohorts WHERE {OWN} AND state = 'ready' AND NOT copied
+"""
+_DETACH = f"UPDATE cohorts SET facts = facts::jsonb - 'view' WHERE {OWN} AND state = 'ready' AND copied"
+
+
+class Views:
+    def __init__(self, database: Database, config: Config) -> None:
+        self._database = database
+        self._quota, self._room = config.policy.quota_bytes, room.configured_bytes(config)
+
+    async def charge(self, user: str, cohort_id: str, size: int) -> None:
+        """Before its chunks are stored. Raises `Refused` if there is no room for them."""
+        values = {"user": user, "id": cohort_id, "size": size, "quota": self._quota, "room": self._room}
+        for row in await self._database.run(_CHARGE, values):
+            if row["fits"]:
+                raise store_full("cohort", size, row["capacity"], row["free"])
+            raise over_quota("cohort", size, row["stored"], self._quota)
+
+    async def detach(self, user: str, cohort_id: str) -> None:
+        """Once the store has all its chunks."""
+        await self._database.run(_DETACH, {"user": user, "id": cohort_id})

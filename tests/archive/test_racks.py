@@ -1,0 +1,31 @@
+"""A rack that is lost with its disks costs no table."""
+
+import numpy as np
+
+from tests import matrices
+from tests.archive import support
+from tests.cluster import running, wait_until
+
+
+def test_tables_outlast_a_rack_and_the_last_rack_waits_for_the_store():
+    with running(6, options=["--racks", "2"]) as cluster, cluster.connect() as client:
+        racks = {each.name: each.rack for each in client.workers()}
+        assert list(racks.values()) == ["rack-0", "rack-1"] * 3
+        a, b = support.upload(cluster)
+        with support.store_down(cluster):
+            expected = support.one_of_each_kind(cluster, a, b)
+            epochs = [each.job.report()["epoch"] for each in expected]
+            with cluster.holding():  # so nothing can be computed again
+                for node in (lost := cluster.workers[::2]):
+                    node.wipe()
+                support.assert_exact(cluster, expected[:2])  # the others need the store
+            cluster.wait_for_state("down", *lost)
+            later = client.submit(a, b, reuse=False)
+            wait_until(lambda: (now := later.report())["stripes_done"] == now["stripes"], "all its stripes")
+            assert later.report()["state"] == "running", "its only copies are in one rack"
+        with cluster.holding():
+            assert np.array_equal(later.result(120)[:], matrices.product(support.A, support.B))
+            for each in expected:
+                each.job.wait(120, archived=True)
+            support.assert_exact(cluster, expected)
+        assert [each.job.report()["epoch"] for each in expected] == epochs, "none was reopened"

@@ -1,0 +1,37 @@
+"""Admixed families, and PC-Relate in plain float64 as Conomos et al. (2016) define it."""
+
+import numpy as np
+
+BOUND = 1e-5  # on a kinship, at these tests' sizes. docs/pc-relate.md has the bound for any input
+
+
+def families(samples, markers, missing=0.01, seed=0, lowest=0.05, groups=3):
+    """Of each ten people the last three are two children of the first two, and a grandchild by the third."""
+    rng = np.random.default_rng(seed)
+    base = np.exp(rng.uniform(np.log(lowest), np.log(0.95), markers))
+    own = rng.dirichlet([0.2] * groups, samples) @ rng.beta(base * 9, (1 - base) * 9, (groups, markers))
+    calls = rng.binomial(2, own * (1 - 1e-12)).astype(np.uint8)
+    for top in range(0, samples - 9, 10):
+        for child, parents in ((7, [0, 1]), (8, [0, 1]), (9, [2, 7])):
+            calls[top + child] = rng.binomial(1, calls[np.add(parents, top)] / 2).sum(axis=0)
+    calls[rng.random(calls.shape) < missing] = 3
+    return calls
+
+
+def planted(samples):
+    related = (0, 7), (0, 8), (0, 9), (1, 7), (1, 8), (1, 9), (2, 9), (7, 8), (7, 9), (8, 9)
+    return {(top + one, top + other) for top in range(0, samples - 9, 10) for one, other in related}
+
+
+def founders(samples):
+    return np.arange(samples) % 10 < 7
+
+
+def kinships(calls, scores, trains):
+    called, design = calls < 3, np.column_stack([np.ones(len(calls)), scores])
+    means = (calls * called)[trains].sum(axis=0) / np.maximum(called[trains].sum(axis=0), 1)
+    own = design @ np.linalg.lstsq(design[trains], np.where(called, calls, means)[trains])[0] / 2
+    counts = called & (own > 0.01) & (own < 0.99)
+    residuals, deviations = (calls - 2 * own) * counts, np.sqrt(own * (1 - own) * counts)
+    with np.errstate(invalid="ignore"):
+        return residuals @ residuals.T / (4 * deviations @ deviations.T)

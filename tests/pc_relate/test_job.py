@@ -1,0 +1,318 @@
+"""PC-Relate on a real cluster: through Python, the commands, HTTP and the page, and under faults."""
+
+import itertools
+import json
+import shutil
+from dataclasses import replace
+from pathlib import Path
+
+import httpx
+import numpy as np
+import pytest
+from playwright.sync_api import expect
+
+import kinmul
+from kinmul.client.export import pcs
+from kinmul.client.pc_relate import Adjusting, request_pairs
+from kinmul.client.requests import Computing, Monitor
+from kinmul.data.cohorts.reading import Reading
+from kinmul.protocol import models
+from tests import needs
+from tests.api.test_page import browser, download, page, sign_in  # noqa: F401
+from tests.cli.test_kinship import run  # noqa: F401
+from tests.client.support import object_of, overwrite
+from tests.cluster import running
+from tests.examples.test_examples import EXAMPLES
+from tests.examples.test_examples import run as run_example
+from tests.gateway.test_reading import tile_files
+from tests.genotypes.writers import study, write
+from tests.pc_relate.plain import BOUND, families, founders, kinships, planted
+from tests.steps.local import exact_components
+from tests.waiting import wait_until
+from tests.worker.test_drills import restart
+
+# ruff: noqa: F811
+
+SEEDS = itertools.count(1)
+CALLS = families(603, 9001)
+OPTIONS = "--method pc-relate --missing pairwise"
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with running(workers=6) as started:
+        yield started
+
+
+@pytest.fixture
+def client(cluster):
+    with cluster.connect() as connected:
+        yield connected
+
+
+def related(client, calls, minimum=0.07, **options):
+    given = np.where(calls == 3, np.int8(-1), calls.astype(np.int8))
+    return kinmul.kinship(given, None, minimum, "pairwise", client, method="pc-relate", **options)
+
+
+def contents(job):
+    return (pairs := job.result()).read().tobytes(), pcs.used_by(pairs).tobytes()
+
+
+def prepared(client, **code):
+    """The last job of a new cohort, and the pairs that it gives on a healthy pool."""
+    calls = families(900, 2000, missing=0, seed=next(SEEDS))
+    how = Reading(), Computing(reuse=False, **code), Monitor(), Adjusting("pc-relate", train=founders(900))
+    request = request_pairs(client, calls, None, *how, minimum=0.09, all_chromosomes=False)
+    return request, contents(request.submit())
+
+
+def assert_as_in_float64(pairs, calls, scores=None):
+    model, found = pcs.used_by(pairs), pairs.read()
+    exact = kinships(calls, model[:, 1:] if scores is None else scores, model[:, 0] > 0)
+    assert np.allclose(found["kinship"], exact[found["row"], found["column"]], 0, BOUND, equal_nan=True)
+    wanted = np.ones_like(exact) if pairs.outline.minimum is None else exact >= pairs.outline.minimum
+    assert np.array_equal(np.column_stack([found["row"], found["column"]]), np.argwhere(np.triu(wanted, 1)))
+
+
+@pytest.fixture(scope="module")
+def saved(cluster, tmp_path_factory):
+    write(replace(study(*CALLS.shape), calls=CALLS), (folder := tmp_path_factory.mktemp("relate")) / "a.bed")
+    with cluster.connect() as client:
+        options = {"client": client, "method": "pc-relate", "missing": "pairwise"}
+        kinmul.kinship(folder / "a.bed", min=0.07, **options).save(folder / "a.kin0")
+        kinmul.grm(folder / "a.bed", sparse=0.14, **options).save(folder / "a")
+    return folder
+
+
+@pytest.fixture
+def here(run, saved, tmp_path):
+    shutil.copytree(saved, tmp_path, dirs_exist_ok=True)
+
+
+def test_with_no_options_it_finds_the_planted_pairs_and_records_each_choice(client):
+    pairs = related(client, CALLS)
+    assert set(pairs.read()[["row", "column"]].tolist()) == planted(603)
+    assert_as_in_float64(pairs, CALLS)
+    king, unrelated, ancestry = pairs.provenance["model"]["steps"]
+    chosen = client.job(king["value"]).result().unrelated(unrelated["value"])
+    assert chosen == np.flatnonzero(pcs.used_by(pairs)[:, 0]).tolist() and len(chosen) == unrelated["samples"]
+    assert ancestry["counts"] == {"components": 2} and client.job(ancestry["value"]).state == "done"
+    assert f"The {len(chosen)} training samples had no pair" in pairs.provenance["methods"]
+
+
+def test_many_missing_calls_lose_no_pair(client):
+    assert_as_in_float64(
+        related(client, calls := families(400, 4000, missing=0.2), train=founders(400)), calls
+    )
+
+
+def test_every_code_gives_the_same_bits(client):
+    codes = {}, {"scheme": "uncoded"}, {"scheme": "replicated"}, {"p": 1, "q": 3, "workers": 5}
+    assert len({related(client, CALLS, reuse=False, **code).read().tobytes() for code in codes}) == 1
+
+
+@pytest.mark.parametrize("minimum", [None, -0.01, 0.005, 3])
+def test_any_minimum_keeps_just_its_pairs_with_kings_counts(client, minimum):
+    calls = families(61, 1001)
+    calls[5], scores = 3, exact_components(families(61, 1001), 2)[1]
+    pairs = related(client, calls, minimum, pcs=scores, train=founders(61))
+    assert_as_in_float64(pairs, calls, scores)
+    king = kinmul.kinship(pairs.provenance["inputs"][0]["id"], missing="pairwise", client=client).read()
+    assert set(pairs.read()[list(king.dtype.names)].tolist()) <= set(king.tolist())
+
+
+@pytest.mark.parametrize("count", [0, 3])
+def test_a_number_of_components_means_those_of_pca(client, count):
+    calls, trains = families(201, 3000, missing=0), founders(201)
+    pairs = related(client, calls, pcs=count, train=trains)
+    found = kinmul.pca(calls, 3, client, train=trains)
+    assert_as_in_float64(pairs, calls, found.scores[:, :count])
+    assert np.array_equal(related(client, calls, pcs=found, train=trains).read(), pairs.read()) == bool(count)
+    assert "components" not in [each.info.source for each in client.cohorts()]
+
+
+def test_the_commands_and_http_write_what_python_does(cluster, run, here):
+    job = json.loads(run(f"kinship a.bed {OPTIONS} --min 0.07 -o b.kin0 --unrelated keep.txt --json").stdout)
+    assert job["reused"] and job["unrelated"] == founders(603).sum()
+    assert "fitted by 2 components" in run(f"fetch {job['id']} -o c.kin0").stderr
+    matrix = json.loads(run(f"grm a.bed {OPTIONS} --sparse 0.14 -o b --json").stdout)
+    run(f"fetch {matrix['id']} -o c")
+    for ending in ("kin0", "kin0.pcs", "grm.sp", "grm.id", "grm.pcs"):
+        assert len({Path(f"{prefix}.{ending}").read_bytes() for prefix in "abc"}) == 1
+    with httpx.Client(base_url=cluster.url, headers={"Authorization": f"Bearer {cluster.token}"}) as http:
+        assert http.get(f"/v1/jobs/{job['id']}/text").text == Path("a.kin0").read_text()
+        assert http.get(f"/v1/jobs/{matrix['id']}/text").text == Path("a.grm.sp").read_text()
+        listed = http.get(f"/v1/jobs/{job['id']}/pairs?limit=1").json()
+    values = np.loadtxt("a.kin0", usecols=7)
+    assert listed["total"] == len(values) and listed["pairs"][0]["kinship"] == pytest.approx(
+        values.max(), 1e-5
+    )
+    assert listed["degrees"]["parent-child"] == 360 and listed["degrees"]["siblings"] == 60
+
+
+def test_the_matrix_is_twice_the_kinship_in_both_formats(run, here):
+    run(f"grm a.bed {OPTIONS} --sparse 0.14 --format saige -o a")
+    model, entries = np.loadtxt("a.grm.pcs", usecols=[2, 3, 4]), np.loadtxt("a.grm.sp")
+    exact, at = 2 * kinships(CALLS, model[:, 1:], model[:, 0] > 0), entries[:, :2].astype(int)
+    assert np.array_equal(at, np.argwhere(np.tril(exact >= 0.14)))
+    assert np.abs(entries[:, 2] - exact[tuple(at.T)]).max() < 2 * BOUND
+    assert np.array_equal(
+        np.loadtxt("a.grm.mtx", comments="%"), [[603, 603, len(at)], *entries + np.array([1, 1, 0])]
+    )
+    assert Path("a.grm.mtx.sampleIDs.txt").read_text().split() == Path("a.grm.id").read_text().split()[1::2]
+    assert "is right" in run("verify a.grm.mtx a.bed --missing pairwise").stderr
+    for other in ("--sparse 0.2", "--sparse 0.14 --pcs 1"):
+        assert (
+            "a.grm.mtx is another matrix" in run(f"grm a.bed {OPTIONS} {other} -o a", succeeds=False).stderr
+        )
+
+
+@pytest.mark.parametrize(("name", "column"), [("a.kin0", 7), ("a.grm.sp", 2)])
+def test_verify_finds_a_wrong_line_and_a_lost_one(here, name, column):
+    assert kinmul.verify(name, "a.bed", missing="pairwise").tolerance <= 10 * BOUND
+    assert kinmul.verify(name, "a.bed", missing="pairwise", sample=9).sampled.draws == 9
+    lines = Path(name).read_text().splitlines()
+    fields = lines[9].split("\t")
+    fields[column] = f"{float(fields[column]) + 1e-3:.6g}"
+    for changed in (["\t".join(fields)], [], lines[9:10] * 2):
+        Path(name).write_text("\n".join([*lines[:9], *changed, *lines[10:], ""]))
+        with pytest.raises(kinmul.Corrupt):
+            kinmul.verify(name, "a.bed", missing="pairwise")
+
+
+def test_a_file_of_components_may_have_any_order_and_more_samples(run, here):
+    heading, *lines = Path("a.kin0.pcs").read_text().splitlines()
+    Path("train.txt").write_text("\n".join(line for line in lines if line.split()[2] == "1"))
+    Path("given.txt").write_text("\r\n".join([heading, "F\tnew\t0\t1\t2", *lines[::-1]]), "utf-8-sig")
+    run(f"kinship a.bed {OPTIONS} --min 0.07 --pcs given.txt --train train.txt -o b.kin0")
+    assert np.allclose(*(np.loadtxt(f"{each}.kin0", usecols=[4, 7]) for each in "ab"), 0, BOUND)
+    steps = json.loads(Path("b.kin0.json").read_text())["provenance"]["model"]["steps"]
+    assert [step["value"] for step in steps[:2]] == ["train.txt", "given.txt"]
+
+
+@pytest.mark.parametrize(
+    ("command", "message"),
+    [
+        ("kinship a.bed --pcs 2 -o b", "add --method pc-relate"),
+        (f"kinship a.bed a.bed {OPTIONS} -o b", "within one cohort"),
+        (f"kinship a.bed {OPTIONS} --pcs -1 -o b", "from 0 to 200"),
+        (f"kinship a.bed {OPTIONS} --pcs few.txt -o b", "lacks 599 of the 603 samples"),
+        (f"kinship a.bed {OPTIONS} --pcs a.bim -o b", "line 1 of a.bim is damaged"),
+        (f"kinship a.bed {OPTIONS} --pcs absent -o b", "absent"),
+        (f"kinship a.bed {OPTIONS} --pcs 3 --train few.txt -o b", "needs at least 5 unrelated"),
+        (f"kinship a.bed {OPTIONS} --pcs a.kin0.pcs -o a.kin0", "is an input of this command"),
+        ("kinship a.bed --method pc-relate -o b", "--missing pairwise"),
+        (f"grm a.bed {OPTIONS} -o b", "give a cutoff"),
+        ("grm a.bed --format saige -o b", "give a cutoff"),
+    ],
+)
+def test_a_mistake_is_refused_and_leaves_no_cohort(client, run, here, command, message):
+    Path("few.txt").write_text("\n".join(Path("a.kin0.pcs").read_text().splitlines()[:5]))
+    before = len(client.cohorts())
+    assert message in run(command, succeeds=False).stderr
+    assert len(client.cohorts()) == before
+
+
+@pytest.mark.parametrize(
+    ("fields", "message"),
+    [
+        ({"b": None}, "b must hold"),
+        ({"pcs": 9}, "with 9 components, b must hold"),
+        ({"max_passes": 3}, "does not take max_passes"),
+        ({"reducer": "pc-relate-grm", "minimum": None}, "is sparse"),
+        ({"reducer": "ancestry"}, "does not take b or minimum or pcs"),
+    ],
+)
+def test_a_request_that_makes_no_sense_is_refused(client, saved, fields, message):
+    made = json.loads((saved / "a.kin0.json").read_text())["provenance"]
+    sound = {"a": made["inputs"][0]["id"], "b": made["model"]["id"], "reducer": "pc-relate", "pcs": 2}
+    with pytest.raises(kinmul.Refused, match=message):
+        client.submit_request(models.Submission(**sound | {"minimum": 0.1, "missing": "pairwise"} | fields))
+
+
+def test_the_model_is_private_and_a_shared_result_needs_none(cluster, client):
+    request, expected = prepared(client)
+    job, token = request.submit(), client.add_user("colleague")
+    client.cohort(request.submission.a).share_with("colleague")
+    with cluster.connect(token) as colleague:
+        with pytest.raises(kinmul.Refused, match=f"no cohort.*{request.submission.b}"):
+            colleague.submit_request(request.submission)
+        job.share_with("colleague")
+        assert contents(colleague.job(job.id)) == expected
+
+
+def test_a_tile_that_rots_is_computed_again_from_other_copies_of_the_cohort_and_its_model(cluster, client):
+    calls = families(300, 2000, seed=next(SEEDS))
+    job = client.job((pairs := related(client, calls)).outline.job)
+    expected = pairs.read()
+    job.wait(archived=True)
+    related(client, calls)
+    for cohort in (job.info.a, job.info.b):
+        client.cohort(cohort).delete()
+    wait_until(lambda: not tile_files(*cluster.workers, job=job), "the workers' copies to go")
+    overwrite(cluster, object_of(cluster, job.id, 0), b"rotten")
+    with pytest.raises(kinmul.Corrupt, match="of job"):
+        client.job(job.id).result().tile(0)
+    assert np.array_equal(job.result().read(), expected) and job.report()["epoch"] > 1
+
+
+def test_a_job_outlives_its_cohorts_and_passes_frozen_workers(cluster, client):
+    request, expected = prepared(client, p=2, q=2, workers=6)
+    with cluster.holding("multiply"):
+        job = request.submit()
+        for cohort in request.uploaded:
+            cohort.delete()
+        wait_until(lambda: job.report()["workers"], "the job's workers")
+        cluster[job.report()["workers"][0]].freeze()
+    assert contents(job) == expected
+    cluster.revive()
+
+
+@pytest.mark.parametrize("drill", ["miscompute", "misreduce", "misread"])
+def test_a_faulty_worker_is_caught_and_nobody_else(cluster, client, drill):
+    """It takes several cohorts, since each always places the workers alike, and some points have no tile."""
+    cases = [prepared(client, p=1, q=6, workers=6) for _ in range(8)]
+    restart(cluster, culprit := cluster.workers[0], {"KINMUL_DRILL": drill})
+    cluster.wait_for_state("live")
+    for request, expected in cases:
+        job = request.submit()
+        assert contents(job) == expected
+        if job.report()["quarantined"]:
+            break
+    assert [each.name for each in client.workers() if each.quarantined] == [culprit.name]
+    cluster.revive()
+
+
+@needs.program("plink2")
+def test_the_worked_example_goes_from_a_vcf_to_all_files(cluster, tmp_path):
+    calls = np.repeat(families(300, 12_000), [2] * 2000 + [1] * 10_000, axis=1)  # some markers are in LD
+    calls[4, calls[4] != calls[5]] = 1  # contaminated
+    write(people := replace(study(*calls.shape), calls=calls), tmp_path / "study.vcf.gz")
+    run_example(["sh", EXAMPLES / "relatives.sh", "study.vcf.gz", "out"], tmp_path, cluster.env)
+    found = np.loadtxt(tmp_path / "out.kin0", str, skiprows=1, usecols=[1, 3, 4])
+    assert {tuple(map(people.samples.index, line[:2])) for line in found} == planted(300)
+    assert 11_000 < found[:, 2].astype(int).max() < 12_000
+    kept = (tmp_path / "out.grm.mtx.sampleIDs.txt").read_text().split()
+    assert kept == people.samples[:4] + people.samples[5:]
+    assert 299 + 300 <= len(np.loadtxt(tmp_path / "out.grm.sp")) < 650
+
+
+def test_a_grown_or_filtered_cohort_gives_what_a_fresh_upload_would(client):
+    calls = families(700, 1500, missing=0, seed=next(SEEDS))
+    options = {"min": 0.1, "client": client, "method": "pc-relate"}
+    kinmul.kinship(first := client.upload(calls[:600], "growing"), **options)
+    grown = client.append(first, calls[600:])
+    for filters in ({}, {"maf": 0.2}):
+        fresh = kinmul.kinship(calls, reuse=False, **options, **filters)
+        expected = fresh.read()
+        client.job(fresh.outline.job).delete()
+        assert np.array_equal(kinmul.kinship(grown, **options, **filters).read(), expected)
+
+
+def test_the_page_lists_the_pairs_and_saves_the_commands_file(cluster, page, saved):
+    sign_in(page, cluster.token)
+    job = json.loads((saved / "a.kin0.json").read_text())["provenance"]["job"]
+    page.evaluate("job => location.hash = job", job)
+    expect(page.locator("#table")).to_contain_text("360 parent and child")
+    assert download(page, "a-ancestry.kin0").read_text() == (saved / "a.kin0").read_text()

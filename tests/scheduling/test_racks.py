@@ -1,0 +1,75 @@
+"""Points and copies are spread over the racks."""
+
+import math
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from kinmul.planning import planner
+from kinmul.planning.plan import Request
+from kinmul.scheduling import placement
+from kinmul.scheduling.steps import crew_order
+from tests.scheduling.examples import cohort, pool
+from tests.scheduling.lasting import Lasting
+from tests.scheduling.simulator import World
+from tests.scheduling.timed import Timed
+
+
+def in_racks(count, racks, per_machine=2):
+    workers = pool(count, per_machine=per_machine)
+    return [replace(each, rack=f"r{n // per_machine % racks}") for n, each in enumerate(workers)]
+
+
+def planned(workers, samples=20_000, /, **options):
+    return planner.plan(Request(a=cohort(samples), b=cohort(samples, name="b"), **options), workers)
+
+
+@pytest.mark.parametrize("racks", [3, 4, 6, 12])
+def test_a_rack_has_no_more_of_a_group_than_the_code_can_spare(racks):
+    workers = in_racks(192, racks, per_machine=8)
+    for groups in 1, 5, 16:
+        for group in placement.choose(planned(workers, p=2, q=2, workers=6), workers, groups):
+            assert max(Counter(each.rack for each in group).values()) == math.ceil(6 / racks)
+
+
+@pytest.mark.parametrize("racks", [2, 3, 6])
+@pytest.mark.parametrize("samples", [3000, 20_000])
+@pytest.mark.parametrize("options", [{}, {"scheme": "uncoded"}], ids=str)
+def test_every_segment_is_held_in_two_racks(racks, samples, options):
+    workers = in_racks(48, racks)
+    rack, run = (
+        {each.name: each.rack for each in workers},
+        Timed(planned(workers, samples, **options), workers),
+    )
+    assert run.run() < math.inf
+    assert all(len({rack[name] for name in each.holders}) > 1 for each in run.committed)
+
+
+@pytest.mark.parametrize("racks", [2, 3, 6])
+def test_a_job_outlasts_a_rack_even_if_only_one_is_left(racks):
+    workers = in_racks(48, racks)
+    healthy_s, run = Timed(plan := planned(workers), workers).run(), Timed(plan, workers)
+    for worker in run.workers.values():
+        worker.stalled_at = healthy_s / 2 if worker.view.rack == "r0" else math.inf
+    assert run.run() < 2 * healthy_s + 2
+
+
+def test_the_racks_take_turns_in_the_crew_of_a_job_of_several_steps():
+    crew = crew_order(sorted(in_racks(96, 3, per_machine=8), key=lambda each: each.rack))
+    assert [each.rack for each in crew] == ["r0", "r1", "r2"] * 32
+    assert len({each.machine for each in crew[:12]}) == 12
+
+
+def test_one_rack_costs_the_schedule_nothing():
+    plan = planned(plain := pool(48, per_machine=2))
+    assert Timed(plan, in_racks(48, 1)).run() == Timed(plan, plain).run()
+
+
+@pytest.mark.parametrize(("world", "seeds"), [(World, 60), (Lasting, 20)])
+def test_every_promise_holds_in_racks(world, seeds):
+    for seed in range(seeds):
+        for worker in (run := world(seed)).workers.values():
+            worker.view = replace(worker.view, rack=f"r{int(worker.view.machine[1:]) % (2 + seed % 2)}")
+        run.run()
+        assert run.done

@@ -1,0 +1,21 @@
+"""Signed URLs of a store, with which tests speak plain HTTP to it. Researchers only ever get a gateway's."""
+
+from datetime import timedelta
+
+import obstore
+
+from kinmul.store.signatures import Signer
+
+
+async def download_urls(store, keys, seconds):
+    """For each key, one at every endpoint."""
+    life = timedelta(seconds=seconds)
+    buckets = map(store._bucket, store._endpoints)
+    urls = [await obstore.sign_async(bucket, "GET", list(keys), life) for bucket in buckets]
+    return [list(each) for each in zip(*urls, strict=True)]
+
+
+def upload_urls(store, sizes, seconds):
+    """Each takes exactly the number of bytes that is given with its key."""
+    signers = [Signer(store._config, endpoint, seconds) for endpoint in store._endpoints]
+    return [[signer.url("PUT", key, size) for signer in signers] for key, size in sizes]
