@@ -199,6 +199,7 @@ async def work(desk: Desk, ledger: Ledger) -> None:
     await ledger.users.add(User("newcomer", False), "hash")
     await ledger.users.renew("newcomer", "hash", "renewed")
     await ledger.sharing.add_member(BUSIEST, f"{BUSIEST}:new", "newcomer")
+    assert await ledger.sharing.knows(BUSIEST, f"{BUSIEST}:new")
     for subject in (cohort_id(0), job_id(0)):
         await ledger.sharing.share(BUSIEST, subject, f"{BUSIEST}:new")
     await ledger.sharing.unshare(BUSIEST, job_id(0), f"{BUSIEST}:new")
