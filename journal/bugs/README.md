@@ -317,5 +317,6 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N580 | [A job can wait for ever for a batch that every member leaves to the others](N580-a-batch-that-nobody-takes.md) | a run on 600 workers |
 | N500 | [Pairs of an earlier version are adopted without their samples' calls](N500-adopted-pairs-without-their-calls.md) | the independent check |
 | N501 | [`--new` calls every old ID that two cohorts share a swap](N501-new-pairs-and-false-swaps.md) | the independent check |
+| N620 | [A list of only the new pairs passes for a list of all](N620-new-pairs-pass-for-all.md) | the review |
 | N502 | [An unfinished batch outlives its cohort as an ordinary upload](N502-a-batch-outlives-its-cohort.md) | the independent check |
 | R10 | [Leads that nobody has followed](R10-leads-that-nobody-has-followed.md) | a tester |

@@ -16,6 +16,7 @@ from benchmarks.biobank import Biobank, ids_of, planted
 from kinmul.analyses.storage import compress, compress_tile
 from kinmul.data.chunks import digest
 from kinmul.ledger import connect
+from kinmul.protocol import models
 from kinmul.protocol.bundles import pack
 from kinmul.store import keys
 from tests import needs
@@ -330,6 +331,21 @@ def test_all_pairs_are_searched_and_counted_and_poor_samples_are_named(page: Pag
     saved = verify_downloads(page, tmp_path, "york.kin0", "york.kin0.json")
     named = json.loads((saved / "york.kin0.json").read_text())["poorly_called"]
     assert named == [each.model_dump() for each in result.poorly_called()]
+
+
+def test_a_job_of_only_the_new_pairs_says_so(page: Page, ann: Caller, tmp_path):
+    calls, client = (
+        np.random.default_rng(5).integers(3, size=(20, 2000), dtype="i1"),
+        ann.cluster.connect(ann.token),
+    )
+    calls[[1, 19]] = calls[[0, 2]]
+    york = client.upload(write_bed(tmp_path / "york.bed", calls))
+    client.submit_request(models.Submission(a=york.id, reducer="kinship", minimum=0.4, new_from=[15])).wait()
+    sign_in(page, ann.token)
+    expect(page.locator("#table")).to_contain_text("1 pair with a new sample and a kinship of at least 0.4.")
+    expect(page.locator("#only-new")).to_contain_text("were not computed")
+    expect(page.locator(".title h3")).to_contain_text("only new pairs")
+    assert json.loads(download(page, "york.kin0.json").read_text())["only_new_pairs"]
 
 
 def test_of_a_large_cohorts_ids_only_those_of_the_pairs_are_fetched(page: Page, ann: Caller, tmp_path):

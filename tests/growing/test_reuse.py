@@ -212,3 +212,31 @@ def test_a_preferred_sample_gives_way_only_to_another(seed):
     for sample in set(range(60)) - kept:
         rivals = kept & preferred if sample in preferred else kept
         assert any(sample in pair and rivals.intersection(pair) for pair in related)
+
+
+def test_whatever_shows_a_result_says_if_it_has_only_the_new_pairs(client, env, tmp_path):
+    data, out = study(40, 3000), tmp_path / "pairs.kin0"
+    data.calls[[1, 35]] = data.calls[[0, 2]]
+    client.upload(write(data.take(slice(30)), tmp_path / "old.bed"), "leeds")
+    client.append("leeds", write(data.take(slice(30, 40)), tmp_path / "new.bed"))
+    everybody, only = (
+        write(data, tmp_path / "all.bed"),
+        "only the pairs with a new sample (the last 10 of 40)",
+    )
+    for is_new in (False, True):
+        job = kinmul.kinship("leeds", min=0.2, new=is_new, detach=True, client=client)
+        told = [
+            run(env, "fetch", job.id, "--out", out).stderr,
+            run(env, "status", job.id).stdout,
+            run(env, "verify", out, everybody).stderr,
+            kinmul.verify(out, everybody, sample=30).scope,
+            repr(pairs := job.result()),
+            pairs._repr_html_(),
+        ]
+        assert [only in text for text in told] == [is_new] * len(told)
+        assert "only values of at least 0.2" in told[2]
+        assert pairs.new_from == job.info.new_from == ((30, 30) if is_new else None)
+        assert ("only_new_pairs" in json.loads(out.with_suffix(".kin0.json").read_text())) == is_new
+    assert "only new pairs" in run(env, "jobs", "--limit", 1).stdout
+    keep = "--unrelated", tmp_path / "keep.txt"
+    assert "only the new pairs" in run(env, "fetch", job.id, "--out", out, *keep, status=1).stderr

@@ -125,9 +125,10 @@ def _row(job: models.JobInfo) -> tuple[object, ...]:
     stripes, note = f"{job.stripes_done}/{job.stripes}", job.error or job.waiting_for or ""
     if job.state == "done" and job.tiles.archived < job.tiles.total:
         note = note or f"{facts.archived(job)} archived"
-    accepted = facts.moment(job.accepted_at)
+    if job.new_from:
+        note = f"only new pairs; {note}" if note else "only new pairs"
     what = job.reducer, facts.cohorts_of(job), facts.extent(job.shape)
-    return job.id, job.user, job.state, *what, stripes, accepted, note
+    return job.id, job.user, job.state, *what, stripes, facts.moment(job.accepted_at), note
 
 
 def cancel(job_id: options.JobId, json: options.Json = False) -> None:

@@ -18,8 +18,10 @@ from kinmul.client.pc_relate import request_pairs
 from kinmul.client.requests import Computing
 from kinmul.client.results.pairs import (
     Pairs,
+    describe_new,
     describe_poorly_called,
     read_preferred,
+    require_all_pairs,
     reviewer_of,
     unrelated_rows,
 )
@@ -101,6 +103,7 @@ def download_pairs(
 ) -> None:
     check_text(out)
     if unrelated:
+        require_all_pairs(job.id, job.info.new_from)
         check_text(unrelated)
         check_apart([out, sidecar(out), unrelated], [])
     follow(job)
@@ -117,6 +120,8 @@ def download_pairs(
         if has_model(pairs)
         else "exact and checked."
     )
+    if pairs.new_from:
+        told += f"\nIt has {describe_new(pairs)}, and none among the earlier samples."
     if unrelated:
         answer["unrelated"] = kept = len(lists[unrelated])
         told += f"\nWrote {unrelated}: {kept:,} of {pairs.shape[0]:,} samples, "

@@ -144,11 +144,13 @@ def verify(
     verdict = f"is the exact product: {odds}"
     if verified.pairs is not None:
         verdict = f"is right: its {verified.pairs:,} pairs were counted again, and none is left out"
+        verdict += " that belongs in it" if verified.scope else ""
     if verified.tolerance is not None:
         verdict = f"is right: every entry was computed again, and agrees within {verified.tolerance:g}"
     if verified.sampled:
         verdict = f"has passed a check of a sample: {verified.sampled}"
-    confirm(f"{table} {verdict}. {hashes}.", verified, json)
+    scope = f" It has {verified.scope}." if verified.scope else ""
+    confirm(f"{table} {verdict}.{scope} {hashes}.", verified, json)
 
 
 def _download(job: Job[Table | SparseTable], out: Path, json: bool) -> None:

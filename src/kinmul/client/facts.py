@@ -32,6 +32,13 @@ def extent(shape: tuple[int, int]) -> str:
     return f"{shape[0]:,} x {shape[1]:,}"
 
 
+def new_pairs(new_from: Sequence[int], shape: tuple[int, int], *, within: bool) -> str:
+    """Says which pairs a result of --new has."""
+    in_a, in_b = (samples - first for samples, first in zip(shape, new_from, strict=True))
+    which = f"the last {in_a:,} of {shape[0]:,}" if within else f"the last {in_a:,} of A and {in_b:,} of B"
+    return f"only the pairs with a new sample ({which})"
+
+
 def of_plan(plan: models.PlanInfo) -> dict[str, str]:
     groups = f"{plan.teams} coding groups of " if plan.teams > 1 else ""
     primes = f", modulo {' and '.join(map(str, plan.primes))}" if plan.primes else ""
@@ -78,6 +85,7 @@ def of_job(job: models.JobInfo) -> dict[str, str]:
         "slow because": job.slow_because,
         "error": job.error,
         job.reducer: f"{extent(job.shape)} samples over {job.markers:,} markers",
+        "lists": job.new_from and new_pairs(job.new_from, job.shape, within=job.a == job.b),
         **of_plan(job.plan),
         "stripes": f"{job.stripes_done:,} of {job.stripes:,}",
         "steps": job.steps_done,

@@ -48,6 +48,7 @@ class JobReport(TypedDict):
     shape: list[int]  # samples of A, and of B
     markers: int
     reducer: Kind
+    new_from: NotRequired[list[int]]  # the first new row and column, if it has only the pairs with one
     plan: PlanReport
     workers: list[str]  # the names of all that have taken part
     owner: str | None  # the coordinator that runs the job, or last ran it

@@ -62,6 +62,7 @@ def _report(job: JobRecord, live: int | None, alone: bool, most_bytes: int) -> m
         shape=(rows.samples, columns.samples),
         markers=plan.markers,
         reducer=plan.reducer.kind,
+        new_from=plan.reducer.newcomers if any(plan.reducer.newcomers) else None,
         plan=plan_info(plan, job.bearable_losses),
         workers=job.workers or progress.workers or [],
         owner=job.owner,

@@ -501,6 +501,8 @@ class JobInfo(ResponseBody):
     shape: Shape
     markers: int
     reducer: Kind
+    # If it has only the pairs with a new sample: the first new row, and the first new column.
+    new_from: Shape | None = Field(default=None, exclude_if=lambda first: first is None)
     plan: PlanInfo
     workers: list[str]
     owner: str | None  # the coordinator that runs it, or last did

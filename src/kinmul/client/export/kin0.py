@@ -49,12 +49,18 @@ def save(
         review = reviewer.review(poorly_called)
         told = {
             "pairs": count,
+            **({"only_new_pairs": True} if any(new_from(pairs)) else {}),
             "poorly_called": named,
             "review": asdict(review),
             "provenance": pairs.provenance,
         }
         notes.write_text(json.dumps(told, indent=1))
     return count, review
+
+
+def new_from(pairs: Described) -> Sequence[int]:
+    """The first new row and column. A pair is listed only if it has a new sample."""
+    return cast(dict[str, Sequence[int]], pairs.provenance["plan"]["reducer"]).get("new_from", (0, 0))
 
 
 def text(pairs: Described, tiles: Iterable[NDArray[np.void]]) -> Iterator[tuple[int, bytes]]:

@@ -41,10 +41,18 @@ class Pairs(StoredResult):
         return self.tiles()
 
     def __repr__(self) -> str:
-        return f"<kinmul.Pairs of job {self.outline.job}: {self.shape[0]:,} x {self.shape[1]:,} samples>"
+        only = f", {describe_new(self)}" if self.new_from else ""
+        return f"<kinmul.Pairs of job {self.outline.job}: {facts.extent(self.shape)} samples{only}>"
 
     def _repr_html_(self) -> str:
-        return facts.html(facts.of_result(self.outline, self.shape))
+        only = {"lists": describe_new(self)} if self.new_from else {}
+        return facts.html(facts.of_result(self.outline, self.shape) | only)
+
+    @property
+    def new_from(self) -> tuple[int, int] | None:
+        """The first new row and column, if the job lists only the pairs with a new sample. Otherwise None."""
+        row, column = kin0.new_from(self)
+        return (row, column) if row or column else None
 
     def tiles(self, progress: Progress | None = None) -> Iterator[NDArray[np.void]]:
         """Yields the pairs of some tiles at a time, so that they need not all fit in memory.
@@ -90,7 +98,8 @@ class Pairs(StoredResult):
     def poorly_called(self, threshold: float | None = None) -> list[PoorlyCalled]:
         """The samples that have too few calls to be told from a relative at the threshold.
 
-        Each has `.cohort` (1 or 2), `.row`, `.fid`, `.iid` and `.calls`.
+        Each has `.cohort` (1 or 2), `.row`, `.fid`, `.iid` and `.calls`. A job that lists only the new
+        pairs judges only the new samples.
 
         Args:
             threshold: By default the job's minimum, or 0.0442 if it had none.
@@ -146,8 +155,7 @@ class Pairs(StoredResult):
                 "bad-input",
                 f"job {job} has the pairs between two cohorts, and an unrelated set needs those within one",
             )
-        if any(_new_from(self)):
-            raise Refused("bad-input", f"job {job} has only the new pairs, and an unrelated set needs all")
+        require_all_pairs(job, self.new_from)
         if threshold is None:
             return THIRD_DEGREE if minimum is None else minimum
         if not threshold >= (-math.inf if minimum is None else minimum):
@@ -198,11 +206,16 @@ def poorly_called(
 
 def reviewer_of(pairs: Described) -> Reviewer:
     sides = pairs.ids[: 1 if pairs.outline.within else 2]
-    return Reviewer(sides, pairs.shape, pairs.outline.minimum, _new_from(pairs))
+    return Reviewer(sides, pairs.shape, pairs.outline.minimum, kin0.new_from(pairs))
 
 
-def _new_from(pairs: Described) -> Sequence[int]:
-    return cast(dict[str, Sequence[int]], pairs.provenance["plan"]["reducer"]).get("new_from", (0, 0))
+def describe_new(pairs: Described) -> str:
+    return facts.new_pairs(kin0.new_from(pairs), pairs.shape, within=pairs.outline.within)
+
+
+def require_all_pairs(job: str, new_from: tuple[int, int] | None) -> None:
+    if new_from:
+        raise Refused("bad-input", f"job {job} has only the new pairs, and an unrelated set needs all")
 
 
 def unrelated_rows(pairs: Pairs, threshold: float, prefer: NameList | None = None) -> list[int]:

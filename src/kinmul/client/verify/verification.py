@@ -13,6 +13,7 @@ import numpy as np
 import zarr
 from numpy.typing import NDArray
 
+from kinmul.client import facts
 from kinmul.client.cohorts.cohort import Cohort
 from kinmul.client.cohorts.inputs import read_inputs
 from kinmul.client.export.destinations import sidecar
@@ -45,6 +46,7 @@ class Verified:
     pairs: int | None = None  # that were checked in a .kin0 file, or in a list of large entries
     tolerance: float | None = None  # of a matrix's entries beyond their rounding to float32, or of components
     sampled: Sampled | None = None  # if only a sample was checked
+    scope: str | None = None  # which pairs belong in a list, if not all do; others were not looked for
 
 
 @dataclass(frozen=True)
@@ -160,15 +162,18 @@ def _verify_list(
             _compare_digests(recorded[1], b, b_digest)
         except (ValueError, LookupError, TypeError) as error:
             raise Corrupt(f"the provenance in {sidecar(path)} is damaged ({error!r})") from None
+    shape, digests, tolerance = (a.samples, b.samples), (a_digest, b_digest), None
+    limits = [] if minimum is None else [f"only values of at least {minimum:.10g}"]
+    if compared and any(new_from := provenance["plan"]["reducer"].get("new_from", ())):
+        verify_lines = partial(verify_pairs, new_from=new_from)
+        limits.insert(0, facts.new_pairs(new_from, shape, within=a is b))
     if compared and "model" in provenance:
         pairs, tolerance = verify_adjusted(path, a, minimum, sample, progress)
-        return Verified(
-            (a.samples, a.samples), (a_digest, a_digest), compared, None, pairs, tolerance, sample.taken
-        )
-    if compared and (new_from := provenance["plan"]["reducer"].get("new_from")):
-        verify_lines = partial(verify_pairs, new_from=new_from)
-    pairs = verify_lines(path, a, b, minimum, sample, progress)
-    return Verified((a.samples, b.samples), (a_digest, b_digest), compared, None, pairs, sampled=sample.taken)
+    else:
+        pairs = verify_lines(path, a, b, minimum, sample, progress)
+    return Verified(
+        shape, digests, compared, None, pairs, tolerance, sample.taken, ", and ".join(limits) or None
+    )
 
 
 def _verify_matrix(

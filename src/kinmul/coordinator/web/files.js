@@ -3,7 +3,7 @@
 
 import { text } from "./api.js";
 import { allIds, idsOf } from "./ids.js";
-import { kinshipOf, poorlyCalled, relatedness } from "./kinship.js";
+import { hasOnlyNewPairs, kinshipOf, poorlyCalled, relatedness } from "./kinship.js";
 import { allTiles, eachTile, integers, placesOf, records, shapeOf } from "./tiles.js";
 
 // A file is made in memory, where Chromium kept 484 MB but not 1 GB. Larger ones are left to the command line.
@@ -101,7 +101,8 @@ async function kin0(manifest, options) {
 
 async function kin0Notes(manifest, options) {
   const [pairs, calls] = await kinshipOf(manifest, options);
-  return json({ pairs: pairs.length, poorly_called: poorlyCalled(manifest, calls), provenance: manifest.provenance });
+  const only_new_pairs = hasOnlyNewPairs(manifest) || undefined;
+  return json({ pairs: pairs.length, only_new_pairs, poorly_called: poorlyCalled(manifest, calls), provenance: manifest.provenance });
 }
 
 // Each file's ending, with the function that makes its parts.

@@ -16,6 +16,7 @@ const KINDS = {
   "pc-relate-grm": "Matrix by PC-Relate",
 };
 
+const kind = (job) => (job.new_from ? "Kinship (only new pairs)" : KINDS[job.reducer]);
 const cohorts = (job) => (job.a_name ?? job.a) + (job.a === job.b ? "" : ` × ${job.b_name ?? job.b}`);
 const size = (job) => (job.a === job.b || !["table", "above", "kinship"].includes(job.reducer) ? count(job.shape[0]) : job.shape.map(count).join(" × "));
 const took = (job) => duration(Math.max(0, (new Date(job.ended_at) - new Date(job.accepted_at)) / 1000));
@@ -38,7 +39,7 @@ function entry(job, chosen, me) {
     { class: "job", href: `#${job.id}`, "aria-current": job.id === chosen ? "true" : null },
     html("strong", {}, cohorts(job)),
     state(job),
-    note(`${KINDS[job.reducer]} · ${size(job)}`, job.user !== me.name && ` · ${job.user}`),
+    note(`${kind(job)} · ${size(job)}`, job.user !== me.name && ` · ${job.user}`),
     note(standing(job)),
     job.waiting_for && html("p", { class: "note why" }, `Waiting for ${job.waiting_for}`),
     bar(job),
@@ -54,7 +55,7 @@ function code({ scheme, p, q, workers, tolerates }) {
 }
 
 function actions(job, me) {
-  const [mine, what] = [job.user === me.name, `${KINDS[job.reducer].toLowerCase()} of ${cohorts(job)}`];
+  const [mine, what] = [job.user === me.name, `${kind(job).toLowerCase()} of ${cohorts(job)}`];
   const cancel = () => ask(`Stop computing the ${what}?`, "Cancel the job", "POST", `jobs/${job.id}/cancel?everyone=${me.admin}`);
   const remove = () => ask(`Delete the ${what}? This cannot be undone.`, "Delete", "DELETE", `jobs/${job.id}`);
   return html(
@@ -94,7 +95,7 @@ export function jobDetails(job, me) {
     job.error && html("p", { class: "error" }, job.error),
   ];
   return [
-    html("div", { class: "title" }, html("h3", {}, `${KINDS[job.reducer]} of ${cohorts(job)}`), state(job), actions(job, me)),
+    html("div", { class: "title" }, html("h3", {}, `${kind(job)} of ${cohorts(job)}`), state(job), actions(job, me)),
     html("dl", {}, Object.entries(facts).map(fact)),
     html("div", { class: "remarks" }, remarks),
   ];

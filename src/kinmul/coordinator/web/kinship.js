@@ -4,6 +4,8 @@
 import { fetchIds, idsOf } from "./ids.js";
 import { integers, records } from "./tiles.js";
 
+export const hasOnlyNewPairs = (manifest) => manifest.provenance.plan.reducer.new_from?.some(Boolean);
+
 // The pairs, and the calls of some samples. The IDs of all those are fetched too.
 export async function kinshipOf(manifest, options) {
   const sides = manifest.transposed ? ["column", "row"] : ["row", "column"];

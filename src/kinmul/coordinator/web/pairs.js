@@ -2,7 +2,7 @@
 
 import { count, failure, html, legend, note, svg, table, ticks } from "./dom.js";
 import { idsOf } from "./ids.js";
-import { kinshipOf, poorlyCalled, relatedness } from "./kinship.js";
+import { hasOnlyNewPairs, kinshipOf, poorlyCalled, relatedness } from "./kinship.js";
 
 const DEGREES = {
   duplicate: "duplicate or twin",
@@ -72,8 +72,9 @@ function warning(poor) {
   return poor.length ? html("p", { id: "poorly-called" }, `These samples have too few calls to be judged: ${named.join(", ")}${more}.`) : "";
 }
 
-function figure({ pairs }, { minimum }) {
-  const [total, reaching] = [pairs.length, minimum === null ? "" : ` with a kinship of at least ${minimum}`];
+function figure({ pairs }, manifest) {
+  const limits = [hasOnlyNewPairs(manifest) && "a new sample", manifest.minimum !== null && `a kinship of at least ${manifest.minimum}`].filter(Boolean);
+  const [total, reaching] = [pairs.length, limits.length ? ` with ${limits.join(" and ")}` : ""];
   if (!total) return [html("p", {}, `There is no pair${reaching}.`)];
   const part = total > PLOTTED ? ` The plot shows the closest ${count(PLOTTED)}.` : "";
   const plotted = pairs.slice(0, PLOTTED).filter((pair) => pair.kinship !== null);
@@ -110,7 +111,8 @@ export async function relatedPairs(job, manifest, signal, place) {
   place.replaceChildren(note("Reading the pairs…"));
   try {
     const found = await closestFirst(job, manifest, signal);
-    place.replaceChildren(warning(found.poor), ...figure(found, manifest));
+    const scope = hasOnlyNewPairs(manifest) ? html("p", { id: "only-new" }, "Pairs among the earlier samples were not computed.") : "";
+    place.replaceChildren(scope, warning(found.poor), ...figure(found, manifest));
   } catch (error) {
     place.replaceChildren(failure(error));
   }
