@@ -1,7 +1,7 @@
 # A check that shares no code with the product
 
 **The problem.** Encoding a share and sketching a band are both weighted sums of packed rows, so we gave them one loop, and
-`kinmul verify` used it too. Someone then kept one offset of the row reader in 13 bits. At 60,000 markers 119,544 of 120,000
+`kinmul verify` used it too. A bug that was injected on purpose then kept one offset of the row reader in 13 bits. At 60,000 markers 119,544 of 120,000
 entries were wrong, and the start-up test (8,400 markers), the workers' check and `verify` all passed them. Freivalds' test
 compares two computations. If both misread the input alike, it proves nothing.
 

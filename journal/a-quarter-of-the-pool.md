@@ -22,7 +22,7 @@ a round trip took 2 ms, and their tunnels used their own cores. `benchmarks.many
 | 60,000² | 0.20, 9.7, 10.9 | 0.15, 4.5, 4.7 | | 7.7, 25 |
 | 100,000², above a threshold | 0.12, 18.3, 18.5 | 0.11, 10.4, 10.8 and 10.9 | | |
 
-The last column is the customer's run on other machines, which read three blocks, so it is no race.
+The last column is an earlier run on other machines, which read three blocks, so it is no race.
 
 1. **The sparse job took 1.8 times its kernel's time.** Its products used 933 s of CPU, or 6.1 s of the pool. Eight workers had no place in it. Its groups ended between 7.2 and 9.6 s:
    regions had equal numbers of stripes, but those at the table's edge have half the tiles. Checks took 6% of the CPU, and the network about a tenth.

@@ -1,6 +1,6 @@
-# A stranger's reading
+# A fresh reading
 
-Someone who had written none of kinmul read the README and the documents, tried their commands, and then followed one job
+A model that had written none of kinmul read the README and the documents, tried their commands, and then followed one job
 through the source. The kernel's C and the web page's JavaScript were not read.
 
 ## The commands worked

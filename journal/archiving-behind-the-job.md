@@ -2,7 +2,7 @@
 
 **The problem.** A job used to be done only when the store had every tile, and a checker had read each one back. On the users' pool the largest job is
 under a second of arithmetic and about 90 s of writing, and one slow store node made every job late. The tiles are already on two machines when they
-are checked: their maker's and their checker's. [docs/archive.md](../docs/archive.md) says what is promised now. This entry says why.
+are checked: their maker's and their checker's. [docs/promises.md](../docs/promises.md) says what is promised now. This entry says why.
 
 ## Who archives
 

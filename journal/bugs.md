@@ -184,7 +184,7 @@
   during the outage still counted. Only probes at which another head serves count now. Test: `test_an_outage_of_the_ledger_and_the_coordinators_moves_no_worker`.
 - **An archived tile was lost when a store node was killed 30 ms after writing it** (found by `api/test_erasure.py`, once). Its name stayed and its bytes were erased. The likely cause:
   SeaweedFS records an object before its folder (its pull request 10799), the writer's retry could read the object and took it for stored, and `volume.fsck` walks folders and purges what it does not
-  reach. With the folder's row deleted by hand, the object was indeed readable and unlisted; the kill itself was not reproduced. A write that finds its object now makes sure that the folder is listed.
+  reach. With the folder's row deleted directly, the object was indeed readable and unlisted; the kill itself was not reproduced. A write that finds its object now makes sure that the folder is listed.
   Test: `test_a_write_that_a_killed_store_node_left_without_its_folder_is_completed`.
 - **A job hung with every worker's room for tiles full of its own unchecked ones** (one failure of `test_a_table_larger_than_the_workers_room_flows_through_to_the_store`). No checker could
   sync its copy, so nothing could be archived. Unchecked tiles may now take two thirds of `worker.tile_bytes`. Test: `test_unchecked_tiles_leave_room_for_one_that_is_checked`.

@@ -18,7 +18,7 @@ hits the moment every time, by freezing the volume server before the deletion.
 write in flight, whose bytes come before its name. That one can be removed without trusting a clock: orphans come only from
 a kill, so it is enough to purge at every start, before the gateway admits anyone.
 
-We ran it by hand on an idle node of SeaweedFS 4.48 with 400 live objects, followed by a compaction:
+We ran it on an idle node of SeaweedFS 4.48 with 400 live objects, followed by a compaction:
 
 | the names' database | readable before | listed | readable after | the 20 deleted objects |
 | --- | --- | --- | --- | --- |

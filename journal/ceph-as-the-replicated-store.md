@@ -33,7 +33,7 @@ and the machines differ, so only the comparison counts. The two stores took turn
 
 An earlier series, before the gateways had their cache, took twice as long on Ceph to upload and to archive. One machine was also replaced between the two.
 
-Somebody who had not written the store recorded the clients' calls through nine faults, each once, and checked them against the promises: **none was broken**, in 2,407 jobs and 4,370 reads.
+A model that had not written the store recorded the clients' calls through nine faults, each once, and checked them against the promises: **none was broken**, in 2,407 jobs and 4,370 reads.
 
 | fault | writes wait, s | `ready` after it has ended, s |
 | --- | --- | --- |
@@ -88,8 +88,8 @@ These are the tests of fe26d86 that the move changed or removed. Others only got
 | `test_it_restarts_nothing…`, `test_late_copies_of_an_administrators_requests_undo_nothing`, and two in `worker/test_limits.py` | The same assertions, without leaning on an earlier test or on a prompt API. |
 | the lock for repairs, the leader's comparison of copies, and the two tests of brief absences | Gone with that code. Ceph's peering does this, and `test_successive_faults.py` and `test_catching_up.py` hold it to the outcome. |
 
-A tester went through them all against fe26d86, and found no assertion about data dropped without a counterpart, and no limit raised.
-A second tester found one of each: the write that got no answer was read back within 60 s instead of 10, and not again after an erasure. Both are back.
+A testing model went through them all against fe26d86, and found no assertion about data dropped without a counterpart, and no limit raised.
+A second testing model found one of each: the write that got no answer was read back within 60 s instead of 10, and not again after an erasure. Both are back.
 A review also removed the rule for emptied nodes, the rule for old disks and the erasing, one at a time, and tests failed for each.
 
 ## Failures on the way to 25 clean runs
@@ -98,7 +98,7 @@ A review also removed the rule for emptied nodes, the rule for old disks and the
 | --- | --- | --- |
 | a node at another address | 3 of 4 | `ceph mon remove` is answered before it is committed, and the election after the kill undid it. The node now does that itself, and looks whether it held. |
 | unfound objects | 1 of 1 | The test expected a returning OSD to take writes at once. Ceph left it out of one group while it caught up. |
-| the same | 1 of 3, and 4 of 4 by hand | That group was then `incomplete` for good when the two other disks were lost. A returning OSD is no longer left out. |
+| the same | 1 of 3, and 4 of 4 outside the suite | That group was then `incomplete` for good when the two other disks were lost. A returning OSD is no longer left out. |
 | the same | 2 of 3 | In the one that we read, a node with `start-anyway` asked the monitors for its former address, and they had no quorum. |
 | surplus copies | 1 of 1 | The test's `repair_after_s` of 1 made each erasure count as a long absence. |
 | a first start cut short | none, but 81 s of 90 | Each command that was killed left a watch, for which the next one waited. The commands no longer use the cache. |

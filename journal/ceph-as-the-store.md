@@ -73,4 +73,4 @@ only because the signed length is not zero, so kinmul never signs an empty uploa
 
 Ceph is the tested reference for an operator's S3, and `--replicated` does not start it. Ceph needs system packages, where SeaweedFS comes with `pip install`,
 and kinmul would have to take over the replacing of OSDs, which is the kind of code that it has just shed. SeaweedFS's own cluster keeps the data too.
-[docs/ceph.md](../docs/ceph.md) has the settings.
+[docs/s3.md](../docs/s3.md) has the settings.

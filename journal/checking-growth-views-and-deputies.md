@@ -40,7 +40,7 @@ All were fixed but the textbook code's refusal. There the changelog was narrowed
 The last fix (77836ad) is this checker's own, so nobody independent has checked it. Also open: neither `kinship --new` nor its `verify` prints that the file has only the new pairs, and `verify` takes that from the provenance.
 
 Nothing was found in deposing a primary, pulses, deputies' fences, loans and their tombstones, the agreement, IDs in blocks or sampled `verify`. Both inequalities of PC-Relate's screen were derived again, but not its allowance for rounding.
-The review passed the kept sketches, and missed what their author then found: a kept sketch no longer tested a later cohort's count of missing calls. It also read the line that failed Lagrange jobs, and saw nothing.
+The review passed the kept sketches, and missed what the model that wrote them then found: a kept sketch no longer tested a later cohort's count of missing calls. It also read the line that failed Lagrange jobs, and saw nothing.
 The C kernels, PCA's iteration and transport, the last wave's source and the web page were not read.
 
 ## The runs

@@ -1,6 +1,6 @@
 # Checking the 49 promises
 
-A tester made three runs of [the checker](../tests/blackbox/README.md) before most fixes. Every node had its own processes, on a machine with a load average of 60 to 130 on 32 cores.
+A testing model made three runs of [the checker](../tests/blackbox/README.md) before most fixes. Every node had its own processes, on a machine with a load average of 60 to 130 on 32 cores.
 41 promises held, 8 were broken, and 0 were not tried at all. "Held" means only that no observation went against it; the last column says where that is thin.
 
 | run | commit | layout | seed | seconds of faults | faults | calls | cohorts | jobs | reads compared | trials |
@@ -90,9 +90,9 @@ run.py --seed 7104 --replicated --workers 8 --seconds 0 --episodes one_node_away
 P3, P10 and P28 were not observed, and the episodes that show H1 to H4, L11 and N12 were not played. The other 46 promises held, P15, P20, P21, P38 and P39 among them.
 
 The checker first called P27 broken once. The restored cluster had a filtered copy whose parent was deleted at 360.5 s, but its backup had ended at 359.1 s.
-The checker now holds a restored cluster only to the deletions before its backup. Another tester [reviewed that change](#the-rule-for-a-restored-cluster).
+The checker now holds a restored cluster only to the deletions before its backup. Another testing model [reviewed that change](#the-rule-for-a-restored-cluster).
 
-Run E was at b4ef831, after the fixes of the testers' finds, on the default layout with 12 workers and seed 7105: 42 faults, 4,149 calls, 616 jobs and 1,157 reads compared.
+Run E was at b4ef831, after the fixes of the testing models' finds, on the default layout with 12 workers and seed 7105: 42 faults, 4,149 calls, 616 jobs and 1,157 reads compared.
 
 ```sh
 run.py --seed 7105 --workers 12 --seconds 0 --episodes spares/processes,power_cut,only_disk_emptied,storm
@@ -102,7 +102,7 @@ P7 was broken, by L11. P10, P18, P24 and P34 were not observed, and the other 44
 
 ## The remaining episodes, and new ones
 
-Another tester made three runs with 8 workers, at a load average of 40 to 270. No answer was wrong and nothing was lost.
+Another testing model made three runs with 8 workers, at a load average of 40 to 270. No answer was wrong and nothing was lost.
 
 | run | commit | layout | seed | faults | jobs | reads compared | held | broken | not observed |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -146,7 +146,7 @@ run.py --seed N --replicated --workers 8 --seconds 0 --no-trials --episodes spar
 
 ## At e223cf0
 
-A third tester made three runs, at a load average of 40 to 235. All 4,904 reads that were compared were exact, and all three restores held.
+A third testing model made three runs, at a load average of 40 to 235. All 4,904 reads that were compared were exact, and all three restores held.
 
 | run | layout | seed | faults | jobs | reads compared | episodes |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -157,7 +157,7 @@ A third tester made three runs, at a load average of 40 to 235. All 4,904 reads 
 Every promise was observed in at least one run. The records broke only P36, in I and J. There the trial's twenty large jobs had all ended by the time that the small one had,
 and by the logs they ended as fast as they were submitted. The trial now uses far larger jobs, and says "not tried" if that happens again.
 
-The tester's own scripts broke P1, P6 and P35 ([N146](bugs/README.md)), P36 (N147), P7 and P33 (N103), P41 (deleted cohorts that queued jobs keep), and P33 again (a sparse answer in a store that others fill).
+The testing model's own scripts broke P1, P6 and P35 ([N146](bugs/README.md)), P36 (N147), P7 and P33 (N103), P41 (deleted cohorts that queued jobs keep), and P33 again (a sparse answer in a store that others fill).
 A fourth run, with seed 1 on the default layout and 25 faults, broke P7, P8, P31 and P33 after `sick_disk/store/full`: see [N171](bugs/N171-a-full-disk-tears-an-index.md).
 It also called P44 broken, since an administrator had read a cohort that was shared with everybody. That rule now spares what may have been open to the administrator as a user.
 
@@ -168,8 +168,8 @@ L2's script restores into the bucket that has survived, which L5's fix refuses, 
 
 ## At 4e0c094
 
-A fourth tester made three runs. Of the 49 promises 46 held. The records broke P35 ([N231](bugs/N231-a-reset-connection-stops-the-driver.md)), and the tester's own scripts broke P33 (N155) and P36 (N205).
-The same tester found [faults in the checker](bugs/N232-the-checker-excuses-too-much.md). The records of these runs were not kept.
+A fourth testing model made three runs. Of the 49 promises 46 held. The records broke P35 ([N231](bugs/N231-a-reset-connection-stops-the-driver.md)), and the testing model's own scripts broke P33 (N155) and P36 (N205).
+The same testing model found [faults in the checker](bugs/N232-the-checker-excuses-too-much.md). The records of these runs were not kept.
 
 | layout | seed | faults | jobs |
 | --- | --- | --- | --- |
@@ -177,13 +177,13 @@ The same tester found [faults in the checker](bugs/N232-the-checker-excuses-too-
 | replicated | 7502 | 103 | 1,634 |
 | default | 7503 | 40 | 755 |
 
-Another tester upgraded clusters of fe26d86 in every layout, and lost nothing. A third read the changes to existing tests that had come with the move to Ceph and with later fixes
+Another testing model upgraded clusters of fe26d86 in every layout, and lost nothing. A third read the changes to existing tests that had come with the move to Ceph and with later fixes
 (`test_costly_requests.py`, `test_cut_links.py`, `test_reasons.py`, `test_cut_off.py`, `test_own_ray.py` and the proxy's test), and found none less strict.
 
 ## At c68db26 and f2c34b0
 
-A fifth tester made four runs. No record broke a promise, and the first two together observed all 49. The last two had frequent erasure and scrubbing, and new episodes with two faults at once or in succession.
-The tester's own script broke P1, P32, P35, P36 and P41 (N263).
+A fifth testing model made four runs. No record broke a promise, and the first two together observed all 49. The last two had frequent erasure and scrubbing, and new episodes with two faults at once or in succession.
+The testing model's own script broke P1, P32, P35, P36 and P41 (N263).
 
 | commit | layout | seed | faults | jobs | reads compared |
 | --- | --- | --- | --- | --- | --- |
@@ -192,20 +192,20 @@ The tester's own script broke P1, P32, P35, P36 and P41 (N263).
 | f2c34b0 | replicated | 7703 | 108 | 3,053 | 5,495 |
 | f2c34b0 | default | 7704 | 105 | 2,633 | 4,788 |
 
-Two more testers read the changes to existing tests since 4e0c094. A control of N220 had lost strictness, and f2c34b0 gave it back. The changed test of N155 no longer showed that two waiting jobs
+Two more testing models read the changes to existing tests since 4e0c094. A control of N220 had lost strictness, and f2c34b0 gave it back. The changed test of N155 no longer showed that two waiting jobs
 both end in a measured store, which N233's test now does. Of the fixes N190 to N231, some were attacked on a cluster, which found N233, N234, N245 to N249, N263 and N264.
 N192, N195, N200 to N202, N205, N210, N219 and N231 were only read.
 
 The first cases of L1 to L17, H1 to H18 and S1 to S11 were played again at 26815b4, and none showed its bug. For L2 a copy that restores into a new store stood in again, at e921299.
-W1 to W15 were played again at 6dc2fb0, with the same outcome. The testers' scripts for N245 to N249 and N263 to N265 pass with the fixes.
+W1 to W15 were played again at 6dc2fb0, with the same outcome. The testing models' scripts for N245 to N249 and N263 to N265 pass with the fixes.
 
-Two further testers attacked the fixes from N233 on, each for about ten minutes, and found one regression, in N233. They found no changed test less strict.
-They only read N245, N247, N262 to N265 and N280, and nobody tried N239. One could not set up N260's main case, which has so been shown only by the developer who fixed it.
+Two further testing models attacked the fixes from N233 on, each for about ten minutes, and found one regression, in N233. They found no changed test less strict.
+They only read N245, N247, N262 to N265 and N280, and nobody tried N239. One could not set up N260's main case, which has so been shown only by the model that fixed it.
 
 ## After the last fix, at 3b406fc
 
-Six runs went side by side, as the fifth tester had laid them out, at a load average of up to 183. No record broke a promise, and each promise was observed in at least two.
-[The verdicts](verdicts-on-the-promises.md#the-49-promises-at-3b406fc) also count the open bugs, by that tester's judgment, to which N234, N281 and N203's stall were added.
+Six runs went side by side, as the fifth testing model had laid them out, at a load average of up to 183. No record broke a promise, and each promise was observed in at least two.
+[The verdicts](verdicts-on-the-promises.md#the-49-promises-at-3b406fc) also count the open bugs, by that testing model's judgment, to which N234, N281 and N203's stall were added.
 
 | layout | seed | faults | jobs | reads compared | not observed |
 | --- | --- | --- | --- | --- | --- |

@@ -13,7 +13,7 @@ way through the store.
 codes. `benchmarks/results/forecasts.csv` has the medians of three warm runs of each, with the code of 280f90d, on 16 workers of a quiet 32-core EPYC with AVX2.
 The script, its results and their test went with this model; `638f700` has them.
 
-The constants had been set by hand from an earlier set of runs, so these were an independent trial, and **the model failed it**: primes of a byte took twice their forecast
+The constants had been set from an earlier set of runs, so these were an independent trial, and **the model failed it**: primes of a byte took twice their forecast
 CPU, and it preferred three of them (5.7 s) to two of 16 bits (4.2 s). AVX2 has no exact byte product, which we had listed as a known error. The planner now asks which kernel
 the workers have. With that one change:
 
@@ -30,7 +30,7 @@ The test demands a factor of two, and the right order wherever two codes differe
 6 of the 16 workers, forecast 1.62 s for 1.01, probably because cores run faster while their twins idle. On an AVX-512 Xeon at 16,000², warm, an earlier model forecast 1.49 s for
 1.49 and 1.53, 1.63 s for the yardstick's 1.27 and 1.68, and 0.86 s for A·Aᵀ's 0.98 and 1.02.
 
-**Cutting 16,000 x 16,000 x 60,000 by hand**, medians of three at b0c8328:
+**Cutting 16,000 x 16,000 x 60,000 without the planner**, medians of three at b0c8328:
 
 | code | chunk | chunks a stripe | a task, s | job, s | workers' CPU-s |
 | --- | --- | --- | --- | --- | --- |
@@ -47,7 +47,7 @@ The test demands a factor of two, and the right order wherever two codes differe
 
 The planner then had only square chunks for the yardstick, and `RAGGED` (below) drove it from 2000² to 1000², past its best. **That made the yardstick look worse than it is.**
 It now also tries chunks half as wide, and takes 2000 x 1000: 2.03 s and 54.0 CPU-s, against 2.24 s and 60.6 for 1000², in turn. For the code it takes 2286 x 1664, three
-to a stripe; four cuts by hand were within 7% of that in time and 5% in CPU, the best of them ahead in one run and behind in the next.
+to a stripe; four fixed cuts were within 7% of that in time and 5% in CPU, the best of them ahead in one run and behind in the next.
 
 **Wrong guesses.**
 

@@ -57,6 +57,9 @@ One that finds the ledger behind the store notes that in the ledger, for those t
 
 ## What no node can know
 
+The replicated ledger's own nodes do not notice two old disks, or an old and an empty one, that lack only the last second or two. Nor do they if etcd has lost its majority and the
+markers went back with the disks. That is left to the marks.
+
 1. **Both go back to the same mark, and neither a coordinator nor its folder outlives that.** A copy of the whole cluster's folder is an example. Every byte that any node can read is then as it was at that time,
    when answering was right, so no rule can tell the two situations apart. Only clients know better.
 2. **Changes to the ledger while the store can take no mark**, if the ledger then goes back to within that time or just before it, and every coordinator that saw a later number has ended and lost its folder as well.

@@ -45,7 +45,7 @@ Milliseconds on AVX-512, two-bit / one-bit. "One-sided" lists all three terms fr
 | a spare's 1,024² | 156 / 127 | 98 / 85 |
 | the same on AVX2 | 293 / 333 | 174 / 222 |
 
-`bits.Cycles` was fitted by hand to the squares, and each call takes the cheaper form.
+`bits.Cycles` was fitted roughly to the squares, and each call takes the cheaper form.
 
 **A spare gains little or nothing.** Its shares have two blocks each, so even the best decomposition that we found has 2.6 times a raw tile's entries, and ours 3.6. Parity now takes
 about four raw tiles' time, where it took two. A simulated job of 2,000 x 200,000 on 600 workers of 8 cores went from 0.188 to 0.138 s, but with a stalled worker from 0.200 to 0.212.

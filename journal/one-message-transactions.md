@@ -32,7 +32,7 @@ Ours is a stack of idle connections that tries all hosts at once.
 
 ## Do the tests notice?
 
-Each safeguard was removed in turn, once, by hand. Each time the test meant for it failed.
+Each safeguard was removed in turn, once, outside the suite. Each time the test meant for it failed.
 
 | removed | failed |
 | --- | --- |

@@ -51,6 +51,13 @@ The plan had been to bound the entries that do not count by Cauchy-Schwarz. On p
 f is a float32 sum in a fixed order, without fused operations. r and d are multiples of 2⁻¹⁹, so 8,192 products add up exactly in float64 in *any* order. That lets a crowded tile use BLAS, and lets maker and checker
 write their loops differently. The screens need not agree, since only pairs that reach the minimum are stored.
 
+## The error
+
+With k components, f is within δ = 2⁻¹⁹ · (36 + k) / 32 · (1 + Σ|PC|) of float64's. For common variants that bounds a kinship's error by about δ · (1.5 + 4 · kinship), or 10⁻⁵ with two components.
+A marker whose f is within δ of a limit may count or not. `verify` works out that bound for each pair, and computes the regression and every pair again from the `.pcs` file and your genotypes.
+
+Without a minimum that strangers stay under, the pairs take 40 times as long. If the share of missing calls nears the minimum, they take 12 times as long.
+
 ## Where the model lives
 
 It is the job's second cohort in the ledger, so it is private, counted, pinned and backed up like one. In the plan it is `model`, and `b` is `a`. At first only the manifest knew of that difference, and

@@ -42,7 +42,15 @@ Each line is one change, on a busy 32-core Xeon, by the profiler or by a thread'
 | a row's codes added in vectors, and not by three population counts a word | 2.2 to 3.2 GB/s | 4.7 GB/s |
 | a worker is given up to 24 MiB of short rows, and not 2,048; a stored million x 10,000 on 8 cores | 14.1 to 14.8 s | 10.5 to 13.2 s |
 
-The outcome is in [docs/qc.md](../docs/qc.md#speed). Three runs each, with all 32 cores of a machine under a load of about 30, and before the vector count:
+Seconds from a `.bed` with 1% missing calls to the five files, over three runs of `python -m benchmarks.qc_against_plink2 SIZE` on eight cores of a busy Xeon:
+
+| samples x markers | the command | Python | plink2 |
+| --- | --- | --- | --- |
+| 20,000 x 60,000 | 0.9 to 1.1 | 0.5 to 0.8 | 0.5 to 0.6 |
+| 100,000 x 60,000 | 1.9 to 2.9 | 1.7 to 2.0 | 2.1 to 2.8 |
+| 1,000,000 x 6,000 | 2.2 to 2.6 | 2.0 to 2.5 | 2.5 to 2.6 |
+
+Three earlier runs each, with all 32 cores of a machine under a load of about 30, and before the vector count:
 
 | input | `kinmul qc`, s | plink2, s |
 | --- | --- | --- |

@@ -39,7 +39,7 @@ Without a compiler VCF is slower than it was, since the twin runs in threads whe
 
 **kinmul parses VCF and BCF itself.** This replaces [the reader of parts](vcf-on-all-cores.md) and its 32 processes. htslib stays in the tests, as the independent reader.
 Of 188 files that were each changed in one way, 43 were read by plink2 and refused by kinmul. Ten still are, on purpose, such as a position of `1e+05`, a spreadsheet's `1-Jan`, and a cut BGZF file.
-Being lenient went too far twice: `/1` passed in files before version 4.4, and `0:1` passed as a haploid call. A reviewer found the first, and holding damaged files against htslib the second.
+Being lenient went too far twice: `/1` passed in files before version 4.4, and `0:1` passed as a haploid call. A reviewing model found the first, and holding damaged files against htslib the second.
 Damaging single lines under AddressSanitizer, against the slow path, found that a tab after the line could stand in for one that was lost. After that, 200,000 lines agreed.
 
 **A large bed is read where it lies,** in bands of 64 MB, while the band before is sent. For 200,000 x 60,000 the first chunk is ready after 1.1 to 1.4 s and the last after 4 to 5;

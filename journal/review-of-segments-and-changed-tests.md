@@ -40,5 +40,5 @@ Commit 0bb6801 answers these findings; its code was not reviewed. A second pass 
 `tests/upgrade` starts on the folder, the bucket and the backup that 9484253 wrote. It has no half-committed relationship matrix: the first
 two ways to make one failed, because that version accepted none while its store or its workers were away.
 
-By hand, a single and a replicated cluster were killed in mid-job, upgraded in place and read by the old client. All tables and pairs were exact.
+Outside the suite, a single and a replicated cluster were killed in mid-job, upgraded in place and read by the old client. All tables and pairs were exact.
 But for a cohort with a monomorphic marker, the old client's `grm` wrote the new entries beside the old count of markers, and its `verify` refused the file.

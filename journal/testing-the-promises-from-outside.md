@@ -1,7 +1,7 @@
 # Testing the promises from outside
 
 Tests written beside the code share its blind spots, so the history test was written from the promises, the guides and the
-OpenAPI description, before its author had read any source. [The page of verdicts](verdicts-on-the-promises.md#earlier-runs) has the outcome.
+OpenAPI description, by a model, before it had read any source. [The page of verdicts](verdicts-on-the-promises.md#earlier-runs) has the outcome.
 
 ## Choices
 
@@ -30,7 +30,7 @@ With these, 6 of 100,000 schedules never ended, all through one livelock (bugs.m
 
 ## A second reading, on 330 workers
 
-The promises were listed again from the guides by someone who had written neither the system nor the checker. That gave twelve more ways to doctor a record, and showed three blind spots:
+The promises were listed again from the guides by a model that had written neither the system nor the checker. That gave twelve more ways to doctor a record, and showed three blind spots:
 
 - **The stall check could not fire on a large pool.** Its minute began again at every change of faults, and among 330 workers there is one every second. Now
   only the other roles restart the clock. It also looked only at jobs that were *seen* waiting, so an outage of the ledger, in which nothing is seen, passed.

@@ -97,7 +97,7 @@ Paths are under `tests/ops/`.
 
 ## A second reading of all these changes
 
-Every changed fault test was compared with `3f03ce4` by someone who had changed none of them. These had been eased without need, and are as strict as before again.
+Every changed fault test was compared with `3f03ce4` by a model that had changed none of them. These had been eased without need, and are as strict as before again.
 
 | test | what had been eased |
 | --- | --- |
@@ -119,7 +119,7 @@ Every changed fault test was compared with `3f03ce4` by someone who had changed 
 
 ## A third reading
 
-The changes from `4da7eac` to `2b22a1f` were read by someone who had made none of them, and the names of all tests at `3f03ce4` were compared with today's.
+The changes from `4da7eac` to `2b22a1f` were read by a model that had made none of them, and the names of all tests at `3f03ce4` were compared with today's.
 
 - `store/test_orphans.py` had lost a check: with 10 bytes of a torn record, it waited for the erasure of bytes that were never written. It asks for the torn bytes again.
 - `worker/test_rot.py` still returns a wrong table once both of its safeguards are removed, the independent checker and the hash of the check's inputs. It no longer lets a check
@@ -134,7 +134,7 @@ Later changes, up to `86828de`, were read in the same way. Three are slightly we
 
 ## A fourth reading
 
-The changes from `e42e8f0` to `1997865` were read by someone who had made none of them.
+The changes from `e42e8f0` to `1997865` were read by a model that had made none of them.
 
 | removed or changed | why, and what holds its promise now |
 | --- | --- |

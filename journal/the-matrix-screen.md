@@ -11,7 +11,7 @@
 
 ## No entry is lost
 
-Let T be a marker's rounded terms, in units of 2⁻²³, and let a pair have N > 0 markers that count. Its entry is ΣT / N, rounded to 2⁻²⁸. That moves it by less than one unit,
+A marker's weight W is 16 divided by its variance, rounded to five significant bits, and at most 2¹⁴. Let T be a marker's rounded terms, in units of 2⁻²³, and let a pair have N > 0 markers that count. Its entry is ΣT / N, rounded to 2⁻²⁸. That moves it by less than one unit,
 so if it reaches the cutoff *c*, then Σ(T − bar) ≥ 0 for bar = ⌊2²³c⌋ − 1. A pair with N = 0 has no number, and is not kept. The diagonal is always recounted.
 
 For each marker and each of the 16 pairs of codes, let E[a, b] = T[a, b] − bar − 2¹⁹·W·(a − 1)(b − 1). It is 0 if a call is missing or the marker does not count. E is symmetric.

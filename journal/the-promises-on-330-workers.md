@@ -1,6 +1,6 @@
 # The promises on 330 workers, with a stall check that can fire
 
-The promises were listed again from the guides, by someone who had written none of the system, and held against a run at `1997865`.
+The promises were listed again from the guides, by a model that had written none of the system, and held against a run at `1997865`.
 [The page of verdicts](verdicts-on-the-promises.md#on-separate-machines) has the outcome, and `benchmarks/results/faults-on-machines/330-workers.json` the checker's figures.
 
 ## The stall check

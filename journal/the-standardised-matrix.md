@@ -12,7 +12,7 @@ under 10⁻⁷, the same code and check as for any product, and half of plink2's
 | --- | --- |
 | Round each marker's *weight*, multiply genotypes by byte limbs of it, and centre afterwards | Not built. By our reckoning it takes four limbs, and twice as many products with missing calls. Centring needs a sum for each sample, which the check does not cover, and its error must be bounded through a cancellation. |
 | Sort the markers by the digits of their weights, and use the fast kernel on each bucket | Not built. Byte digits leave about 470 markers in a bucket, and that kernel has lost half its speed at 2,000. Missing calls would take three more products. |
-| **Round each marker's nine *terms*** | Chosen. Centring and missing calls are in the terms, so the reducer only divides. An entry is a mean of terms, so [the bound](../docs/grm.md) is that of one term, for any frequency and any number of shared markers. |
+| **Round each marker's nine *terms*** | Chosen. Centring and missing calls are in the terms, so the reducer only divides. An entry is a mean of terms, so [the bound](#the-error-bound) is that of one term, for any frequency and any number of shared markers. |
 
 The terms are cut into limbs whose sums fit 32 bits, instead of being summed in 64. That costs the kernel nothing, and each limb is then a product like any other, with the same
 two primes, pieces, decoder and audit. A spare passes once over each block of A, so in the default code it takes 2.3 times as long as a grid worker.
@@ -68,3 +68,31 @@ It was one raw product, centred exactly on the client; its declared error in tha
 
 Freivalds' test on rounded entries sees only an error that stands out of the rounding of a whole row, and cannot tell what a sparse file leaves out. So `kinmul verify` computes
 every entry again in float64. That took 38 s on 8 cores for the matrix above.
+
+## The error bound
+
+A term *t* is (a − 2p)(b − 2p) / v. It is rounded to the integer *T* nearest to 2²³·*t*, and cut into signed limbs if any *T* passes 31 bits or a sum could pass 2⁴⁵.
+Each limb is one coded and checked product. Two machines each join the limbs, divide by the pair's number of markers *Nᵢⱼ*, and round to a multiple of 2⁻²⁸.
+
+The provenance has `rounding`, whose `error` is this job's bound, and the methods paragraph states it:
+
+    error = 2⁻²⁴ + 2⁻²⁹ + 2⁻⁴⁹ · τ        where τ is the largest |t| of any marker
+
+The first two parts are 6.2·10⁻⁸. With *n* samples τ is under 4*n* for `gcta` and `plink2`, so at a million samples the third is under 10⁻⁸.
+A job is refused if they do not add up to less than 10⁻⁷. The roundings of many markers mostly cancel, so real errors are smaller.
+
+**Proof.** Let *u* = 2⁻⁵³, and let a marker have *n* called samples and *s* copies.
+
+1. *The terms.* *t* = (na − s)(nb − s) / (n²v), and n²v = s(2n − s) / 2 for `gcta` and `plink2`. The three factors are integers under 2⁵³, so they are
+   exact in float64, and two multiplications and a division follow. For `vanraden`, *v* is a correctly rounded sum of positive numbers that have
+   three roundings each, and is divided once. With the two roundings of n²v and the two of the quotient, that is nine. So the computed term is within 10*u*·τ of *t*.
+2. *The integers.* Scaling by 2²³ is exact, and rounding moves a term by at most 2⁻²⁴. The limbs add up to *T* exactly.
+3. *The sums* are exact. No limb's sum exceeds Σ max|limb| over the markers. That bound is computed for the job (`rounding.bounds`) and is at most 2⁴⁵, and the whole sum is under 2⁶².
+4. *The mean* of *Nᵢⱼ* numbers that are each within *e* of their true values is within *e* of its own. **So the bound does not
+   depend on how many markers a pair shares, or on how rare their alleles are.** A marker with one allele has terms of exactly 0.
+5. *The last steps.* Turning the sum into a float and dividing it add at most 3*u*·τ, and rounding to a multiple of 2⁻²⁸ at most 2⁻²⁹.
+
+Together that is 2⁻²⁴ + 2⁻²⁹ + 13*u*·τ, and 13*u* < 2⁻⁴⁹. ∎
+
+Rare alleles and many markers cost time instead of precision. At 60,000 markers with minor allele frequencies from 2% up, there is one limb.
+Rarer markers add a second, which costs about a third as much, since the kernel skips the markers at which it is zero. A million markers take two whole ones.

@@ -25,7 +25,7 @@ N161 (P9, P49), N203 (P33, P35, P41) and N204 (P1, P35, P36) are still open, and
 
 8103 was stopped after its stall, so it has no final reading back. 8104's workers had 2 GB in place of 256 MiB, so that the other episodes could be seen past N380. That run says nothing for N380.
 
-The author of the later fixes ran the same checker on 05b9cc6, with seed 8107 and 8103's episodes and workers, and `lost_segments`. It had 385 jobs and 27 faults, 596 right reads and no stall, and broke no promise. It left out the trials, P36's among them.
+The model that wrote the later fixes ran the same checker on 05b9cc6, with seed 8107 and 8103's episodes and workers, and `lost_segments`. It had 385 jobs and 27 faults, 596 right reads and no stall, and broke no promise. It left out the trials, P36's among them.
 
 Every promise was observed, but "held" means little for these:
 

@@ -76,7 +76,7 @@ A job may also be confirmed in the second before an old *store* is noticed. It w
 The simulated ledger is held against PostgreSQL statement by statement. CI plays 150 histories for each of six claims; `KINMUL_HISTORIES` sets more.
 
 - **The first model proved little.** Five of nine planted bugs passed it, such as a report sent before its sync, since a random crash seldom falls into a window of a millisecond. It now also asks, at every confirmation,
-  what would be left if everything crashed at that instant. Three of the nine still need the hand-written histories of `test_state.py`.
+  what would be left if everything crashed at that instant. Three of the nine still need the fixed histories of `test_state.py`.
 - **Its first two counterexamples were its own:** a crashed coordinator went on writing its file.
 - **An independent reading, by another model, found three holes in claim 1 that the histories had not.** All are closed. The client's retry had been a source of marks, so a mark could now fail to come.
   B could confirm on a ledger that was only vouched for. And the new column blinded a store node that starts before the migration.

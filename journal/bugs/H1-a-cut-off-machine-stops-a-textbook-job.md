@@ -1,6 +1,6 @@
 # H1: A cut-off machine stops a textbook job
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** A textbook job made no tile while one machine was cut off from the other workers, although its code could spare them.
 

@@ -1,6 +1,6 @@
 # H10: A flaky sender gets sound workers quarantined
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** A machine that now and then damaged what it sent got sound workers quarantined, and stayed.
 

@@ -1,6 +1,6 @@
 # H11: A done table cannot be read while its holders cannot reach the store
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** Two of six workers could not reach the store. A tile that lay on just those two was never archived, and every read of its done table ended in `Unavailable`.
 

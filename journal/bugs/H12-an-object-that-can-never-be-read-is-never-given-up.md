@@ -1,6 +1,6 @@
 # H12: An object that can never be read is never given up
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** On an operator's S3, one object always answered 500. A table with such a tile stayed unreadable, and a job on such a cohort stayed `running`. On the bundled Ceph, a job waited likewise for an object whose three copies were rotten ([N9](N9-a-rotten-object-blocks-gateways.md)).
 

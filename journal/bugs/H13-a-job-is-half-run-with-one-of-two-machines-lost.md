@@ -1,6 +1,6 @@
 # H13: A job is half-run with one of two machines lost
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** Three workers ran on two machines, and the machine with one worker was killed. A job of the code 1 x 2 of 3 started, multiplied, and stayed `running`, while its plan said that it tolerates one lost worker.
 

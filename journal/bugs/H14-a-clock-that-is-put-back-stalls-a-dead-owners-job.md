@@ -1,6 +1,6 @@
 # H14: A clock that is put back stalls a dead owner's job
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** A service machine whose clock was two hours fast crashed in mid-job, and came back with its clock set right. The job stayed `running`, with no owner and no reason.
 

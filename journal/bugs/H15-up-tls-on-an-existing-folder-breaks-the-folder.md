@@ -1,6 +1,6 @@
 # H15: `up --tls` on an existing folder breaks the folder
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** `kinmul up --tls` on an existing folder breaks that folder for plain `up` too.
 

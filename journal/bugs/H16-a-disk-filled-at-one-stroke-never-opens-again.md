@@ -1,6 +1,6 @@
 # H16: A disk filled at one stroke never opens again
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** When another program fills the only store's disk at one stroke, no deletion ever opens the store again.
 

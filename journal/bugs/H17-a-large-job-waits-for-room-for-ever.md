@@ -1,6 +1,6 @@
 # H17: A large job waits for room for ever
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** A large job waited for room in a store whose tables expire. Another researcher's later jobs took each piece of room as it came free, and it had not started after four lifetimes of a table.
 

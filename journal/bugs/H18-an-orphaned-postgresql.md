@@ -1,6 +1,6 @@
 # H18: A ledger node never starts again beside its orphaned PostgreSQL
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** After a ledger's supervisor and Patroni were killed together, its PostgreSQL ran on. Each start of the node waited 60 s for it to end, and exited.
 

@@ -1,6 +1,6 @@
 # H2: A cut-off worker remakes its own tile for ever
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** Jobs of the default code never ended while a worker could not reach the others, and gave no reason.
 

@@ -1,6 +1,6 @@
 # H3: One hanging disk stops jobs
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** Jobs never ended while one machine's disk hung and its workers went on answering. In the simulator a full disk did the same (R7).
 

@@ -1,6 +1,6 @@
 # H4: A sick ledger primary is never replaced
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** A primary with a full or hung disk, or cut off from its standbys or only from the coordinators, confirmed nothing for as long as the fault lasted, beside two sound standbys.
 

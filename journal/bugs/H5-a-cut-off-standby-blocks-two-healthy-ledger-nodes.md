@@ -1,6 +1,6 @@
 # H5: A cut-off standby blocks two healthy ledger nodes
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** A standby reached etcd but neither of the other ledger nodes. When the primary restarted, it took the leader's lock and waited for votes for ten minutes, while the other two followed it.
 

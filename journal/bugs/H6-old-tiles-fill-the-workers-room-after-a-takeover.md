@@ -1,6 +1,6 @@
 # H6: Old tiles fill the workers' room after a takeover
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** While the ledger was away, the workers filled `worker.tile_bytes` with tiles that could not be committed. The job then got a new epoch, and it and every other user's jobs hung until it was cancelled.
 

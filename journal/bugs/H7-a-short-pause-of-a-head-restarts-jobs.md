@@ -1,6 +1,6 @@
 # H7: A short pause of a head restarts jobs
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** A head that paused for 3 s, or a ledger that paused for 7 s, made a sound owner restart its jobs and lose all that was not committed. With H1, this probably explains the 16 x 16 jobs that took 26 minutes.
 

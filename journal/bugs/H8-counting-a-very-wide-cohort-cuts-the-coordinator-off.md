@@ -1,6 +1,6 @@
 # H8: Counting a very wide cohort cuts the coordinator off
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** Counting a cohort of over 4,194,304 markers cuts the coordinator off from all workers, again and again.
 

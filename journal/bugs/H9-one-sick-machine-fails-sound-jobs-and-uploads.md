@@ -1,6 +1,6 @@
 # H9: One sick machine fails sound jobs and uploads
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** One sick machine of three made sound jobs and uploads fail, in six ways. Its tasks raised while the others waited behind other jobs, or took long. It damaged what it read from the store, and called the chunk bad. It counted a missing call too many, so jobs were refused. A bit flipped in the length field of a tile that it had compressed, and every checker raised. An entry of its tile was off by the code's prime, and the audit found no culprit.
 

@@ -1,6 +1,6 @@
 # L0: The replicated store loses objects after two faults
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** SeaweedFS's own cluster lost up to two thirds of the confirmed objects when a node came back on an old disk, or after a long absence, and another disk was emptied later. On any store, a DELETE that took effect late removed a key that had been written again.
 

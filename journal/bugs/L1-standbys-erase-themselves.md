@@ -1,6 +1,6 @@
 # L1: Both standbys erase themselves
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** The primary answered small queries while its log did not reach the standbys, over a link that lost large packets or
 because their disks were full. After 30 s each standby deleted its data in order to copy it anew. The loss of the primary's disk then lost the whole ledger.

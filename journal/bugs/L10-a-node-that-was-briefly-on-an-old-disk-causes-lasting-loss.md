@@ -1,9 +1,9 @@
 # L10: A node that was briefly on an old disk causes lasting loss
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** After a node was briefly on an old disk, backups silently omitted a readable table, a resumed upload lacked its chunks, and a confirmed cohort was deleted.
-A tester saw the first also after a restore had brought the tile back.
+A testing model saw the first also after a restore had brought the tile back.
 
 **Cause.** Nothing noticed the old disk, so the service acted on what it saw there: it gave tiles up for lost, and collected an upload that had long been completed. A backup never looked for a tile that had been given up.
 

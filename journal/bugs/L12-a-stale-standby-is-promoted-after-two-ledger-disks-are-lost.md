@@ -1,6 +1,6 @@
 # L12: A stale standby is promoted after two ledger disks are lost
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** One standby was down while twenty users were added and a token was revoked. The other two nodes came back on empty folders, or on old ones.
 The stale standby was promoted, the users were gone, the token worked again, and `doctor` found nothing.

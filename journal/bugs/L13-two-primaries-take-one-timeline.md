@@ -1,6 +1,6 @@
 # L13: Two primaries take one timeline number
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** A standby was promoted, wrote log that nobody confirmed, and died before another PostgreSQL had heard of its timeline. The next primary took the same number.
 When the first returned, its log looked longer on the same timeline, so it passed for caught up and was later promoted. Twenty confirmed users were gone, although no disk was lost.

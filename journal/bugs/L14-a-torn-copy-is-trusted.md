@@ -1,6 +1,6 @@
 # L14: A power cut while a standby copies leaves a torn copy, which is trusted
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** An emptied standby lost power after `pg_basebackup` had written its files and before it had synced them. If none had reached the disk, the node
 exited at every start. If all but one table had, it passed for caught up, was promoted, and could not read the users.

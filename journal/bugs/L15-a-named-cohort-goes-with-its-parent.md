@@ -1,6 +1,6 @@
 # L15: A filtered cohort that was stored under a name is deleted with its parent
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** A filtered cohort was gone although nobody had asked to delete it, in four ways. A newer cohort took its name, and the parent was deleted later. It was completed or renamed at the moment of the parent's deletion. A slower run of the same filter was refused, and deleted the upload that both had shared. Or a later filter without a name returned it as a scratch copy, which the user then deleted.
 

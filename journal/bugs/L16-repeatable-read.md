@@ -1,6 +1,6 @@
 # L16: A PostgreSQL that defaults to REPEATABLE READ loses a done job's table
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** On an operator's PostgreSQL with that default, the collector deleted a table that a done job had just reused, and uploads at once passed their quota.
 

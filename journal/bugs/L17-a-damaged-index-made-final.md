@@ -1,6 +1,6 @@
 # L17: The erasure makes damage to a volume's index final
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** One index was cut short and another had one bit flipped. The volumes still held every tile, until the next erasure rewrote them.
 

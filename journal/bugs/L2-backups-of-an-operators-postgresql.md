@@ -1,6 +1,6 @@
 # L2: Backups of an operator's PostgreSQL exit 0 and cannot be restored
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** After the database had been moved with `pg_dump`, every snapshot failed at a foreign key when it was restored. A snapshot of a LATIN1 database failed at the first "ö", and a SQL_ASCII database could not be backed up at all.
 

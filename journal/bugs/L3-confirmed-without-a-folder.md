@@ -1,6 +1,6 @@
 # L3: A table that is archived as the only store's disk fills is later erased
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** With room in `names.sqlite` for one more page, a table of one tile was archived and read back exactly. The next erasure destroyed
 it.

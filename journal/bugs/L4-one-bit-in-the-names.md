@@ -1,6 +1,6 @@
 # L4: One flipped bit in `names.sqlite` makes the erasure destroy readable objects
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** After one bit had flipped in the name of the folder `tables`, all tables still read back exactly. The next erasure destroyed them.
 

@@ -1,6 +1,6 @@
 # L5: A rehearsed restore into the live bucket deletes the live cluster's cohort
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** A backup was made during an upload, which was then completed. The snapshot was restored into a second cluster with the same S3 settings. That cluster gave the upload up, and deleted the live cluster's confirmed cohort from the bucket.
 

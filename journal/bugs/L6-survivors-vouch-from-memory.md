@@ -1,6 +1,6 @@
 # L6: After a restore, surviving workers vouch for objects that the new store never got
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** The ledger, the store and the coordinator were lost and restored, and the workers kept running. A table that the snapshot had as unarchived was called archived at once, its deleted cohort was let go, and it could never be read. A resumed upload succeeded without its chunks in the store.
 

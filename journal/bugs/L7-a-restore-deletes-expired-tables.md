@@ -1,6 +1,6 @@
 # L7: A restore at once deletes the tables whose expiry has passed
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** A snapshot held a table that had been accepted under `policy.keep_tables_s`. The restore copied it and exited with 0, and the collector deleted it within seconds.
 

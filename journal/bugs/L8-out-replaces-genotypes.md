@@ -1,6 +1,6 @@
 # L8: `--out` and `--unrelated` replace genotype files
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** `kinmul multiply york.npy --out york.npy` and `kinmul kinship --out chr1.bed chr2.bed chr3.bed` exited 0, and the genotypes were
 gone.

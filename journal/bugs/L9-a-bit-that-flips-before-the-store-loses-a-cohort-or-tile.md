@@ -1,6 +1,6 @@
 # L9: A bit that flips before the store loses a cohort or tile
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** One bit that flips between hashing and storing loses a confirmed cohort or tile. A cohort's index is stored unchecked.
 

@@ -1,6 +1,6 @@
 # N1: With very unequal store disks, some objects get only two copies
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** With one disk a fifteenth the size of the two others, 5 of 40 placement groups had two OSDs. `ready` never appeared, and the loss of one large node stopped the store.
 

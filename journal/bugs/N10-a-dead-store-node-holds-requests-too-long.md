@@ -1,6 +1,6 @@
 # N10: A dead store node held requests up for over 10 s
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** After the move to Ceph, `test_everything_goes_on_without_any_one_node` failed its limit of 10 s for a request, and we had raised that to 25 s. A frozen node cost 8 to 11.5 s.
 

@@ -1,6 +1,6 @@
 # N100: A backup dumps a primary that was replaced long before
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** A paused primary woke while a backup was connecting. The backup exited with 0, its snapshot was the ledger as of the pause, and `--keep 1` retired the good snapshot with the objects of a later cohort.
 
@@ -12,4 +12,4 @@ And a dump counts only if it has the row that this very backup wrote when it beg
 **Cost.** One more commit for each of those reads. `kinmul archive` now needs a standby, as the archive itself does.
 
 **Test.** `test_a_command_reads_nothing_from_a_primary_that_may_have_been_replaced` in `tests/ops/postgres_ha/test_confirming.py`, and `test_a_backup_refuses_a_dump_from_before_it_began` in `tests/backup/test_marks.py`.
-The second failed without the fix, and has passed twice. The first has passed once, and was not run without it. The tester's case was played again once, at 4e0c094: the backup exited with 0, its snapshot had the later cohort and the job, and after a restore the revoked user stayed revoked.
+The second failed without the fix, and has passed twice. The first has passed once, and was not run without it. The testing model's case was played again once, at 4e0c094: the backup exited with 0, its snapshot had the later cohort and the job, and after a restore the revoked user stayed revoked.

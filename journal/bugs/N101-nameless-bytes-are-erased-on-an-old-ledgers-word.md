@@ -1,6 +1,6 @@
 # N101: The only store erases nameless bytes on the word of an old ledger
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** It was the first doubt of [R8](R8-doubts-about-the-latest-fixes.md). On a running cluster, the ledger was put on a disk from before an upload, and a name of that cohort was deleted from `names.sqlite`. The next erasure removed its bytes.
 

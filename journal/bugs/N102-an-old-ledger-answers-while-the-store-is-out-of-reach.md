@@ -1,6 +1,6 @@
 # N102: An old or a new ledger answers while the store is out of reach
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** With the store away, a token was revoked, and the ledger and the coordinators were restarted, the ledger on an old disk. The revoked token worked again. And in a test with a real ledger and store, a coordinator that was cut off from the store used an old ledger which another refused, as the seventh doubt of R8 had said.
 

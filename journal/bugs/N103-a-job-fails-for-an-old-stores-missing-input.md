@@ -1,6 +1,6 @@
 # N103: A job fails for good because the store was on an old disk for a while
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** The only store started on an old disk while the ledger was away, and a running job's workers did not find its cohort. The right disk was put back, and the job had failed with "the store has lost a part of cohort".
 
@@ -12,4 +12,4 @@ That counts like a failure of its owner, so a job whose workers never find the o
 **Cost.** A few requests before such a failure.
 
 **Test.** `test_a_job_fails_for_a_missing_input_only_if_the_right_store_lacks_it` in `tests/backup/test_marks.py`.
-It failed without the fix, and has passed twice. The tester's case was played again once, at 4e0c094: the service refused the old disk, and with the right one back the job ended as done.
+It failed without the fix, and has passed twice. The testing model's case was played again once, at 4e0c094: the service refused the old disk, and with the right one back the job ended as done.

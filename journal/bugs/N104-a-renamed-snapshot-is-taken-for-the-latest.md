@@ -1,6 +1,6 @@
 # N104: A renamed snapshot is taken for another latest one
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** An older snapshot's folder was renamed, as the documents advise for keeping it. A restore then refused, since two snapshots might each be the latest.
 

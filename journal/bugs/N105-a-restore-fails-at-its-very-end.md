@@ -1,6 +1,6 @@
 # N105: A restore fails at its very end if the ledger is away for a moment
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** By reading, and then in a test. The restore said only that the ledger was unavailable, although the rows were loaded, and a second run would refuse a cluster that is not fresh.
 

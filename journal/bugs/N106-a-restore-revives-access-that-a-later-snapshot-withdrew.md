@@ -1,6 +1,6 @@
 # N106: A restore revives tokens and shares that a later snapshot knows to be withdrawn
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** It is a part of R5. Tokens were revoked and replaced, cohorts unshared, a member removed and a user erased, and another backup was made. An earlier snapshot was restored from the same folder, and all of it was undone without a word.
 

@@ -1,6 +1,6 @@
 # N107: A rotten tile passes for its recomputed copy
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** By reading the fix of N54, and then in a test. A tile had rotted and was computed again, and a worker that had missed a restore put it into the former store. The tile was called archived, while the present store had only the rotten copy.
 

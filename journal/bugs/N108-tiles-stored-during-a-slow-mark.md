@@ -1,6 +1,6 @@
 # N108: Tiles that are stored during a slow mark are not looked for again
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** By reading the fix of N60, and then in a test. A tile was stored while the mark of earlier ones was waiting for the store, and was lost with that disk. The next mark was quick, and the tile was called archived.
 

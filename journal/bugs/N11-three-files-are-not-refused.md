@@ -1,6 +1,6 @@
 # N11: Three uncommon inputs are not refused
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** A VCF without markers was passed over in a pattern, so a chromosome was absent. Fractional dosages in `HDS` were read as their rounded calls. With
 `--allow-duplicate-ids`, `--unrelated` listed an ID that two identical samples had, so the list kept both.

@@ -1,6 +1,6 @@
 # N111: `backup --verify` passes over what only earlier snapshots need
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** By reading, and then in a test. An object of a deleted cohort and an earlier snapshot's rows had rotted, and the command said nothing.
 

@@ -1,6 +1,6 @@
 # N112: One change on an old ledger silences the coordinator that remembers
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** By reading the fix of N102, and then in a test. Only one coordinator's folder had witnessed the last change. The ledger came back on an old disk, and confirmed a change before that coordinator had started. It then raised no alarm.
 

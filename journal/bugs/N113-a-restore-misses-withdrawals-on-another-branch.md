@@ -1,6 +1,6 @@
 # N113: A restore misses an erased user's shares, and revocations on another branch
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** By reading the fix of N106, and then in a test. A user deleted a shared cohort and was erased, and an earlier snapshot gave the recipient that cohort again. And a token that was revoked after one snapshot had been restored worked again when a sibling of it was.
 

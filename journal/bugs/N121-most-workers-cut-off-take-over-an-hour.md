@@ -1,6 +1,6 @@
 # N121: A job with most of its workers cut off takes over an hour
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** In the simulator, a job of the code 1 x 2 of 25 took up to 90 minutes with 23 workers cut off, and over two hours if their links let a trickle through. The generator of lasting faults had been narrowed to three machines in four, which hid this.
 

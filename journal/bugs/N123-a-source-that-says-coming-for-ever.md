@@ -1,6 +1,6 @@
 # N123: A source that says for ever that a piece is coming stalls a job
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** In the simulator, a job never ended if one machine answered every request for a finished piece with "ask again". One that always said "gone" had been mended with [N70](N70-a-slow-link-stops-jobs.md).
 

@@ -1,6 +1,6 @@
 # N124: A list of pairs from before W8 is reused, and cannot be repaired
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** Commit fe26d86 made a list with `min=0.1`, which lacked the pairs at exactly 0.1 ([W8](W8-five-rare-misreadings.md)). After the upgrade a new job was given that list, and so a wrong answer. When the store lost its tiles, the repair failed because they came out with other entries.
 

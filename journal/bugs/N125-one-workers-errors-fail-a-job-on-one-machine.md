@@ -1,6 +1,6 @@
 # N125: On one machine, one worker's errors can fail a sound job
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** Once in the widened simulator. A code without spares ran on one machine of four workers. One worker's tasks raised during an outage of the store, and the job failed with that error.
 

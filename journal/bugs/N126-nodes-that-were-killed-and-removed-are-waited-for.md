@@ -1,6 +1,6 @@
 # N126: Nodes that were killed and then taken away are waited for
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** All nodes were killed, and `kinmul up` was started with one worker node in place of three. A repair was never committed, and its report gave no reason. On an operator's Ray whose only node had restarted, `up` with fewer workers ran no job, and a deleted table's tiles stayed in the vacant folders.
 

@@ -1,6 +1,6 @@
 # N127: Five clean exits of its raylet end a worker's node
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** It was read in the code, and shown with the real supervisor and a stand-in for Ray. A raylet that ended cleanly five times in a row, each time before it was seen to join, ended its node, which then had to be started by hand.
 

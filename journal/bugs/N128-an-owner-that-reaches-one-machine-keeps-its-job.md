@@ -1,6 +1,6 @@
 # N128: An owner that reaches only one machine keeps its job
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** These were read in the code, and shown with real runners on a real ledger, but not on a cluster. An owner that reached the workers of only one machine kept its job, which could not advance, although another coordinator reached all. A job that had been overdue before an outage of the ledger was taken after it, from an owner that had renewed its lease in between. And `tolerates` counted workers that take no tasks.
 

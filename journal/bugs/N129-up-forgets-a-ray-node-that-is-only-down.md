@@ -1,8 +1,8 @@
 # N129: `kinmul up` forgets a Ray node that is only down
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
-**How it showed.** It was read in the code. On an operator's Ray on loopback, two nodes stand for two machines. If one was down when `kinmul up` started, the other could check its own work. The tester's script also gives a wrong table without that start, which is [N131](N131-moved-workers-make-a-ray-node-forgotten.md).
+**How it showed.** It was read in the code. On an operator's Ray on loopback, two nodes stand for two machines. If one was down when `kinmul up` started, the other could check its own work. The testing model's script also gives a wrong table without that start, which is [N131](N131-moved-workers-make-a-ray-node-forgotten.md).
 
 **Cause.** The first fix of [N126](N126-nodes-that-were-killed-and-removed-are-waited-for.md) had `up` forget every Ray node on which no worker ran. But Ray gives a node a new ID at each start, so one that has restarted cannot be told from a second one.
 

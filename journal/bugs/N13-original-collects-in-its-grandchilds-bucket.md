@@ -1,6 +1,6 @@
 # N13: A ledger deletes cohorts in the bucket of its copy's copy
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** Ledger A was backed up and restored as B, and B as C. A was then started on C's bucket. It raised no alarm, and a deletion in A removed C's cohort.
 

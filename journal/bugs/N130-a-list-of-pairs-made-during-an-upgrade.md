@@ -1,6 +1,6 @@
 # N130: A list of pairs that is made during an upgrade is reused
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** Two coordinators were upgraded in turn. The one that still ran fe26d86 made a list with `min=0.1` after the other had migrated the ledger. A later job was given that list, which lacked the pairs at exactly 0.1.
 

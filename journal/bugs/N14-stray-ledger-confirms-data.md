@@ -1,6 +1,6 @@
 # N14: A ledger on its copy's bucket confirms cohorts and tables there
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** A ledger was started on the bucket of its restored copy. It turned a new upload away, but confirmed a filtered cohort and an upload of genotypes that the user had already, and called a table archived. All lay only in the copy's bucket, so they were gone once the configuration had been put right.
 

@@ -1,6 +1,6 @@
 # N140: A late share reaches a new group, and a late release lifts a newer quarantine
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** By reading the fix of [N57](N57-a-request-given-up-undoes-later-ones.md), and then on a real ledger. A share with a group was given up. The group was deleted, which ends all that is shared with it, and was made again with another member. The share then arrived, and was made. Likewise a release that had been given up lifted a quarantine that came after it, and so did forgetting the worker or its machine.
 

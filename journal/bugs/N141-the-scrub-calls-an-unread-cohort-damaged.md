@@ -1,6 +1,6 @@
 # N141: The scrub calls a cohort damaged after a passing fault of the store
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** By reading the fix of [N78](N78-a-tile-out-of-reach-is-called-lost.md), and then with a real ledger and a stand-in for the store. The scrub gave up on one object of a sound cohort. `kinmul doctor` then said that the cohort was damaged, and should be deleted.
 

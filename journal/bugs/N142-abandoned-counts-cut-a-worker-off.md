@@ -1,6 +1,6 @@
 # N142: Counts that were given up cut a worker off from its jobs
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** By reading the fix of [N71](N71-a-passing-miscount-is-remembered.md), and then with a driver and a stand-in for Ray. Once 64 counts hung on a worker, the driver refused to pass on its assignments.
 

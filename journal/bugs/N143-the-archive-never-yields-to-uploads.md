@@ -1,6 +1,6 @@
 # N143: The archive and downloads never yield to uploads
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** By reading, and then on a real ledger: with an upload under way, `is_anyone_uploading` was false.
 

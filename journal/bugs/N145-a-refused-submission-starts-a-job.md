@@ -1,6 +1,6 @@
 # N145: A late copy of a refused submission starts the job
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** The first copy of a submission went unanswered. The second was refused, since no cohort had that name yet. The name was then given, the first copy arrived, and the user had a job that they had been refused.
 

@@ -1,6 +1,6 @@
 # N146: A large job never ends if the ledger was away as it ran
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** The workers made 60,000 tiles while the ledger was down. When it was back, every commit timed out and was rolled back, and the job stayed `running`.
 

@@ -1,6 +1,6 @@
 # N147: Large jobs take all of a coordinator's places
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** Six users submitted eleven large jobs each, with the default settings. A seventh user's job of 50 samples stayed queued until one of those ended.
 

@@ -1,6 +1,6 @@
 # N148: Deleted cohorts that jobs keep escape the quota and the store's room
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** A user uploaded a cohort, submitted a job that stayed queued, and deleted the cohort, 30 times. Under a quota of 6 MB the store then kept 75 MB for her, and the service said that she stored 0.5 MB.
 

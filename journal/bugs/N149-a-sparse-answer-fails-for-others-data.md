@@ -1,6 +1,6 @@
 # N149: A job with a minimum fails because another user's data fill the store
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** One user had 25 MB of a store of 40. Another's kinship answer of 17 MB was guessed at 8, so its job started, and then failed. With the first user's data gone, the same job succeeded.
 

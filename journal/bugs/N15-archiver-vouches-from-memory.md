@@ -1,6 +1,6 @@
 # N15: After a restore, a surviving coordinator calls a table archived from memory
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** A snapshot had a table as unarchived. The ledger died, and the workers still copied the tiles to the old store. The coordinator was paused while the ledger and the store were rebuilt and restored. It then recorded the table as archived, its deleted cohort was collected, and the table could never be read.
 

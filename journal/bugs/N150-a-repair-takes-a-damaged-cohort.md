@@ -1,6 +1,6 @@
 # N150: A repair takes a damaged cohort although a sound one is there
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** By reading, and then on a real ledger. Two cohorts had the same genotypes, and the scrub had found the newer one damaged. A lost tile was to be computed from that one.
 

@@ -1,6 +1,6 @@
 # N151: An empty note of a crash keeps a coordinator from starting
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** By reading, and then with the two functions alone. Reading an empty `crash.json` raised an error, and a coordinator reads it at every start. Writing it to a full disk raised one in the supervisor.
 

@@ -1,6 +1,6 @@
 # N152: A group with very many shares cannot be deleted
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** By reading. All of a group's shares were ended in one call, which has 5 s and holds the lock that every change of a share takes. How many it takes to miss that deadline was not measured.
 

@@ -1,6 +1,6 @@
 # N153: Catching up after an outage takes a job's stripes back
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** By reading the fix of [N146](N146-a-large-job-never-ends-after-an-outage.md), and then with a stand-in for the ledger. After a commit whose answer was lost, the next ones reported fewer stripes as done. A quarantine also waited until the owner had caught up.
 

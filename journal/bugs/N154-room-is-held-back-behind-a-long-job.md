@@ -1,6 +1,6 @@
 # N154: Room is held back for as long as an earlier job runs
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** By reading the fix of [N95](N95-a-waiting-job-holds-back-the-others.md), and then on a real ledger. Tables were kept for under an hour. A large job needed the room of one that was still running, and everybody's later jobs stayed queued however long that ran.
 

@@ -1,6 +1,6 @@
 # N155: Of two jobs with a minimum that outgrow the store together, one fails
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** Two kinship answers of 29 MB each grew side by side in a store of 40 MB. One job ended, and the other failed with "does not fit" (P33).
 

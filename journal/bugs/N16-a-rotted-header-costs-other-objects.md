@@ -1,6 +1,6 @@
 # N16: One flipped bit in a volume makes the node replace a sound index
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** One bit was flipped in the size of one record. The node rebuilt the index at its next start, with 66 entries of 110, and after an
 erasure 25 of 320 confirmed objects could not be read.
@@ -13,7 +13,7 @@ record that is less certain can replace or delete it while it has a name.
 
 **Cost.** The headers of one volume are held in memory during its check. They are still read once.
 
-**Test.** `tests/store/test_damage.py::test_no_flipped_bit_in_any_header_costs_another_object`, which failed without the fix. Once, by hand, every bit
+**Test.** `tests/store/test_damage.py::test_no_flipped_bit_in_any_header_costs_another_object`, which failed without the fix. Once, outside the suite, every bit
 of the keys and sizes in the headers of three real volumes was flipped (13,824), and every bit of their indexes (14,688). None cost another object;
 before the fix one did.
 The files `test_damage.py` and `test_strangers.py` passed 10 runs of 10, two at a time on a busy machine, but not on two pinned cores.

@@ -1,6 +1,6 @@
 # N160: Under `up --ray`, Ray's users can read a coordinator's secrets
 
-Status: closed as a limit of Ray, with a [requirement of a deployment](../../docs/operating.md#what-a-deployment-must-provide). Found by the review, as a part of R5.
+Status: closed as a limit of Ray, with a [requirement of a deployment](../../docs/security.md#what-a-workers-machine-holds). Found by a reviewing model, as a part of R5.
 
 **How it showed.** Under `kinmul up --ray`, a plain task on that Ray read `cluster.json`, and so the administrator's token.
 

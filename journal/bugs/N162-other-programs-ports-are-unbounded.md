@@ -1,6 +1,6 @@
 # N162: Callers without a key can use up the ledger's connections
 
-Status: closed as a limit of PostgreSQL, Ray and Ceph, with a [requirement of a deployment](../../docs/operating.md#what-a-deployment-must-provide). Found while N17 was fixed.
+Status: closed as a limit of PostgreSQL, Ray and Ceph, with a [requirement of a deployment](../../docs/security.md). Found while N17 was fixed.
 
 **How it showed.** On a replicated cluster, 200 half-sent greetings to PostgreSQL took 200 processes and 26 MiB. 300 half-sent requests to a Ceph gateway,
 a monitor, an OSD or Ray's head took 300 descriptors and 4 to 7 MiB each. Ceph's gateway did not keep the bodies of forged or unsigned requests: 20 or 30

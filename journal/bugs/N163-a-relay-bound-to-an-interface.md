@@ -1,6 +1,6 @@
 # N163: A stranger's relay that is bound to an interface gets the token
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** For a socket with `SO_BINDTODEVICE`, which any account may set, the kernel named no owner. [N19](N19-an-impostor-at-a-stopped-nodes-port.md)'s check then took it for the user's own proxy.
 

@@ -1,6 +1,6 @@
 # N164: The single store never ends a silent connection
 
-Status: fixed. Found by a tester, in the fix of N17.
+Status: fixed. Found by a testing model, in the fix of N17.
 
 **How it showed.** A signed upload that stopped half-way kept its connection, and the one to the gateway behind it.
 

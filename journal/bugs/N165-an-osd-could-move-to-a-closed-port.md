@@ -1,8 +1,8 @@
 # N165: An OSD could move to a port that the firewall does not open
 
-Status: fixed. Found by a tester, in the fix of N17.
+Status: fixed. Found by a testing model, in the fix of N17.
 
-**How it showed.** By reading. An OSD that was given up binds other ports, and could now take the ninth, which no earlier firewall rule covers. No OSD was seen to take it, and the tester withdrew the report, so the fix is a precaution.
+**How it showed.** By reading. An OSD that was given up binds other ports, and could now take the ninth, which no earlier firewall rule covers. No OSD was seen to take it, and the testing model withdrew the report, so the fix is a precaution.
 
 **Cause.** Its range ended at the node's last port, and [N17](N17-anonymous-connections-are-unbounded.md) gave store nodes one more.
 

@@ -1,6 +1,6 @@
 # N166: A client behind a NAT on the coordinator's machine is told a wrong cause
 
-Status: fixed. Found by a tester, in the fix of N19.
+Status: fixed. Found by a testing model, in the fix of N19.
 
 **How it showed.** By reading. Without TLS, a client in a rootless container that calls the coordinator's own address is refused, and told that another program listens there.
 

@@ -1,6 +1,6 @@
 # N167: Three slips in the fix of N19
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** A request about a user named `v1` was refused for want of a token. By reading, a head replaced Ray's certificate while Ray might be reading it, and the error for a wrong URL that serves a page no longer named `KINMUL_URL`.
 

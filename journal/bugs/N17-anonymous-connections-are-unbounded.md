@@ -1,6 +1,6 @@
 # N17: Callers without a key can take the store machine's memory
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** 150 connections to the single store each sent a made-up signature for the service `iam`, 9 MiB of a body, and then nothing. The
 gateway grew by 1,502 MiB, and still held that 8 s later. With the service `s3` it grew by 3 MiB. By the code, a Ceph node also started a thread for
@@ -16,7 +16,7 @@ a coordinator does. The other programs' ports are [N162](N162-other-programs-por
 
 **Cost.** Every byte to or from a single store passes through one more process, which also does its TLS. `python -m benchmarks.store` ran three times
 before and after, in turn, without TLS. In the median (and the worst run), writes went from 802 MB/s (660) to 760 (675), and reads from 667 (509) to 664 (628).
-The node's CPU for a gigabyte read rose from 4.6 s to 5.3, and a write of 50 kB from 7 ms to 8. With TLS, a tester on a busy machine saw it take 0.53 of its one core for 280 MiB/s of reads.
+The node's CPU for a gigabyte read rose from 4.6 s to 5.3, and a write of 50 kB from 7 ms to 8. With TLS, a testing model on a busy machine saw it take 0.53 of its one core for 280 MiB/s of reads.
 Of 4,800 TLS connections opened at once and not retried, 810 failed, and none had before, which is fixed as [N195](N195-a-burst-of-tls-connections-is-taken-for-strangers.md). A store node has a ninth port, within the block that it had.
 A request may have 16 kB of headers, and one with a body needs a signature of version 4 over the `Host` that arrives.
 

@@ -1,6 +1,6 @@
 # N170: Three sound inputs end in an error
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** `keep=array["sample"]` was refused for a DataArray. An index with `pd.NA` ended in a `TypeError`. A ledger in a schema called `My Lab` could not be made.
 

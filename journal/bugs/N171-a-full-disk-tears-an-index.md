@@ -1,12 +1,12 @@
 # N171: After a full disk, the single store calls confirmed objects lost
 
-Status: fixed. Found by a tester's checker, while T3 was mended.
+Status: fixed. Found by a testing model's checker, while T3 was mended.
 
 **How it showed.** The only store's disk was full for 13 s under load. From then on, two of its six volumes were gone. Reads said `Corrupt`, tables were called lost for good, jobs failed with "upload it again", and backups lacked the objects (P8, P31, P33). The bytes were still on the disk.
 
 **Cause.** An entry of a volume's index has 17 bytes, and the full disk cut one short at the end of a block. SeaweedFS does not load a volume with such an index. The node restarts the volume server once there is room again, and also to rebuild an index, which failed for want of room. Both times it opened the gateway without those volumes.
 
-**Fix.** Before every start of the volume server, the node rebuilds the indexes that are torn or that it failed to rebuild earlier, and removes SeaweedFS's sorted copies of them. It does not stop a running server for a rebuilding that has no room. If a volume could not be loaded for want of room, the gateway stays closed until it has been. A tester then showed that SeaweedFS loads a read-only volume even if a full disk has cut its sorted copy short. That now counts as not loaded.
+**Fix.** Before every start of the volume server, the node rebuilds the indexes that are torn or that it failed to rebuild earlier, and removes SeaweedFS's sorted copies of them. It does not stop a running server for a rebuilding that has no room. If a volume could not be loaded for want of room, the gateway stays closed until it has been. A testing model then showed that SeaweedFS loads a read-only volume even if a full disk has cut its sorted copy short. That now counts as not loaded.
 
 **Cost.** In that last case the store answers nothing until its disk has 1 MiB free, plus the size of its indexes. Its ballast gives that after 10 s, unless another program takes it.
 

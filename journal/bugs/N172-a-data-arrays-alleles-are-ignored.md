@@ -1,6 +1,6 @@
 # N172: A DataArray's alleles are ignored
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** Two DataArrays had pandas-plink's coordinates, with `a0` and `a1` the other way round at 8% of the markers. A person had a kinship of 0.385 with their own copy, also with `align=True`.
 

@@ -1,6 +1,6 @@
 # N173: A DataFrame's chromosomes are ignored
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** A DataFrame's markers were indexed by `CHROM` and `POS`. `kinship` and `grm` counted its 100 markers on X without a word.
 

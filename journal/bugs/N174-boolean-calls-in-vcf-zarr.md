@@ -1,6 +1,6 @@
 # N174: Calls that are true or false turn 1/1 into 0/1
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** A VCF Zarr folder had a boolean `call_genotype`. All 36 entries of its table were wrong, and `verify` agreed.
 

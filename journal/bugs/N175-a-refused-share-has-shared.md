@@ -1,6 +1,6 @@
 # N175: A refused `kinmul share` has shared the cohort
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** `kinmul share york bob carl` exited 1, since there is no carl, and bob could then use the cohort. `--everyone` and `kinmul groups add` did the same.
 

@@ -1,6 +1,6 @@
 # N176: Chromosome 23 is X in every species
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** For cattle, `--align --all-chromosomes` multiplied markers of chromosome 23 by markers of X. Without those options, kinship left out the autosomes 23, 24 and 26, though the `.pvar` said that there are 29.
 

@@ -1,6 +1,6 @@
 # N178: A result's cutoff is taken on the service's word
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** A proxy flipped one bit of a request, and 0.05 became 0.45. `grm --sparse 0.05` exited 0 with 30 of its 85 entries. `verify` agreed unless it was given `--min 0.05`.
 

@@ -1,6 +1,6 @@
 # N179: `table.above` is held against no hash
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** A proxy in place of a coordinator's memory flipped one bit of an answer. `table.above(190)` returned 1274 for an entry of 250.
 

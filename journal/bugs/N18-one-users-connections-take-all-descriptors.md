@@ -1,6 +1,6 @@
 # N18: One user's idle connections take all of a coordinator's descriptors
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** A coordinator could open 1,000 files. One user opened 1,050 connections, sent one request on each and left them idle. The
 administrator got no answer.

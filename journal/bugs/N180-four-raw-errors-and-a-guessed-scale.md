@@ -1,6 +1,6 @@
 # N180: Four raw errors, and a guessed scale of dosages
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** A raw error came from a table that was read after its client was closed, from a numpy number as `sparse`, from a web page in place of an answer, and from an upload whose remembered key was zeros. A VCF with only DS on X, Y or MT was read on the scale 0 to 2, where plink2 refuses it.
 

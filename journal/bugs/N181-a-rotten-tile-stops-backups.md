@@ -1,6 +1,6 @@
 # N181: A tile whose three copies have rotted stops every backup
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** By the code, and then in the test below: the backup's read of such a tile ended in `Unavailable`, and so did the backup, until an operator had given the object up.
 

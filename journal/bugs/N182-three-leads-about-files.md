@@ -1,6 +1,6 @@
 # N182: A stale Zarr index, unread column names, and plink2's plain matrix
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** By the code, and then in the tests below. A VCF Zarr folder was read as far as its consolidated metadata knew it. Two tables of polars or Arrow were paired by position, whatever their columns were called. `grm -o x` would replace the `x.grm.id` of plink2's `x.grm`.
 

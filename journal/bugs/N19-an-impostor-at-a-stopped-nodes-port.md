@@ -15,7 +15,7 @@ was already safe, by SCRAM. `up` also keeps other accounts off the ports of the 
 
 **Cost.** One more round trip for each new connection without TLS, and one more call to the ledger when a coordinator first meets a token. Such a client
 cannot use an earlier coordinator, and nodes of the two versions cannot reach each other's drivers; the protocol is 13. A plain proxy on the caller's
-machine must meet [some conditions](../../docs/http.md#without-tls). A supervisor loads `cryptography`, about 10 MB. Together with N17, ten small jobs on four workers took 4.84 s and not 4.24
+machine must meet [some conditions](../../docs/security.md#tls). A supervisor loads `cryptography`, about 10 MB. Together with N17, ten small jobs on four workers took 4.84 s and not 4.24
 (medians of three runs in turn; at worst 4.89 and 4.43), and the start took no longer. What TLS costs a large pool's driver was not measured.
 
 **Test.** `tests/ops/test_impostors.py`, and `test_a_dead_nodes_port_is_kept_from_others` in `tests/ops/test_strangers.py`. Tests that call Ray or a

@@ -1,6 +1,6 @@
 # N190: `accept-loss` gives up a loss that it does not name
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** By the code, and then with a real ledger and store that had both gone back. If a coordinator remembered the ledger's loss, `doctor`, `up` and `accept-loss` named only that, and the command also gave up a cohort that the store lacked.
 The reverse happened too. If that coordinator was down, the command named only the store's loss, and the coordinator never raised its alarm about the ledger.

@@ -1,6 +1,6 @@
 # N191: A backup fails at once during a failover, and gives untrue advice about a silent object
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** By the code, and then in the tests below. A backup whose first call to the ledger failed exited with 1, although its later steps wait a minute. So did `--keep`, after the snapshot had been written.
 And it said of a tile on which Ceph is silent that reading it computes it again, where such a read ends as unavailable.

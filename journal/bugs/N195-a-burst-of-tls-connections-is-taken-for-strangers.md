@@ -1,6 +1,6 @@
 # N195: A burst of TLS connections is taken for strangers
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** Of 4,800 signed reads from the single store, opened at once with TLS and not retried, 810 failed. Played again on a busy machine, 1,643 failed once, and in three more runs all but exactly 2,048.
 

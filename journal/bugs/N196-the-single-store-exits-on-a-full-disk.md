@@ -1,6 +1,6 @@
 # N196: The single store's node exits if it is started with no free byte
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** With its ballast gone and no byte free, the node exited with "No space left on device", and stayed down when there was room again. With 40 kB free it started and served.
 
@@ -10,4 +10,4 @@ Status: fixed. Found by a tester.
 
 **Cost.** On a full disk, a start that fails for another reason is repeated too, until there is room.
 
-**Test.** `test_a_node_that_starts_on_a_full_disk_serves_once_there_is_room` in `tests/store/test_torn_indexes.py`, which failed without the fix. By hand, the node also came back after another program had taken every freed block for 15 s. A SeaweedFS process that ends for want of room during the start was not provoked.
+**Test.** `test_a_node_that_starts_on_a_full_disk_serves_once_there_is_room` in `tests/store/test_torn_indexes.py`, which failed without the fix. Outside the suite, the node also came back after another program had taken every freed block for 15 s. A SeaweedFS process that ends for want of room during the start was not provoked.

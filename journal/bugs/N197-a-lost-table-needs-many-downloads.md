@@ -1,6 +1,6 @@
 # N197: A table that has lost many tiles needs one failed download for every twenty or so
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** After `restore --despite-damage` of a table whose 96 tiles were all missing, `kinmul fetch` failed five times before it succeeded, and began anew each time. No entry was wrong or lost.
 
@@ -10,4 +10,4 @@ Status: fixed. Found by a tester.
 
 **Cost.** A listing for each reported tile, for which the reader waits up to 3 s. If that is too short, the tiles are found as they are read, as before.
 
-**Test.** `test_one_missing_tile_has_all_that_the_store_lacks_of_its_table_computed_again` in `tests/backup/test_marks.py`. The tester's case, played once, now succeeds by the second fetch. The test failed without the fix, and has passed once with it.
+**Test.** `test_one_missing_tile_has_all_that_the_store_lacks_of_its_table_computed_again` in `tests/backup/test_marks.py`. The testing model's case, played once, now succeeds by the second fetch. The test failed without the fix, and has passed once with it.

@@ -1,6 +1,6 @@
 # N2: Deleted genotypes stay in blocks that Ceph's index has taken
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** A cohort of 23 MB was deleted, and two Ceph nodes were restarted before their next erasure. After `policy.erase_within_s` and several erasures, each still held about 280 kB of it. The node that was not restarted held none.
 

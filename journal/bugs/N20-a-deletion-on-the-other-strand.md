@@ -1,6 +1,6 @@
 # N20: A site without ALT is paired with a deletion on the other strand
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** A had the deletion TA>T, and B a monomorphic `0 A` at that position. `--align` called it `flipped_and_swapped`, and gave everybody in B two
 copies of the deletion. With A and B exchanged, the marker was dropped.

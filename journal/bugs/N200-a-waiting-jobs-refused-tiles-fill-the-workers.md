@@ -1,6 +1,6 @@
 # N200: The refused tiles of a job that waits for room stay on the workers
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** By reading, and then on a real ledger: the workers were told to keep every tile of a job that waits for room. Those that it had not committed count against `worker.tile_bytes`, which all jobs share, and so also the job that it waits for. No stall was seen on a cluster.
 

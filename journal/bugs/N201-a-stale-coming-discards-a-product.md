@@ -1,6 +1,6 @@
 # N201: A stale report that a product is coming discards it
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** By reading, and then in the simulator: a product was made 45 s after its checkers began to wait, and their reports of the 40th second reached the owner in the 70th. The sound product was thrown away, and its maker counted as hung. A reader that was paused just before it read "ask again" also reported that at once when it woke.
 

@@ -1,6 +1,6 @@
 # N202: During an upload, one slow holder takes all of the readers' archive streams
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** By reading, and then on the archiver's own clock: four calls to a slow holder were late, and no other holder was asked for anything that the reader wanted.
 

@@ -1,6 +1,6 @@
 # N203: In a nearly full store, a job with a minimum can fail if its first tiles mislead
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** On a real ledger, two answers grew side by side that each had two thirds of their bytes in the last tile. Either alone would have fitted. Each then held room that the other needed, and one job failed with "does not fit" (P33). A job that lacks room also fails if its first tiles suggest an answer larger than any table may be.
 If a large cohort is uploaded while two answers grow, and stays, both can wait for the room that the other holds, until one is cancelled or room is made.

@@ -1,6 +1,6 @@
 # N204: Where tables last over an hour, later jobs can keep a large one from its room without end
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** On a real ledger whose dates were moved, tables lasted three days, and one researcher's kept the store over half full. Another's job, which needed seven tenths of it, was still queued after nine days (P36).
 

@@ -1,6 +1,6 @@
 # N205: Researchers who run one job after another pass a large one many times over
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** Two researchers each ran one small job after another, and each passed a third's large job with nearly three times its work (P36). A job of 2.4 s took 18. By reading, one researcher alone could do the same by deleting each job when it was done.
 

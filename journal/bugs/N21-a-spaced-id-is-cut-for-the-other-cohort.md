@@ -1,6 +1,6 @@
 # N21: An ID with a space is cut for the other cohort
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** With the `--keep` line `0<TAB>p1 mother`, A kept `p1 mother`, and B kept `p1`, whom nobody had listed.
 

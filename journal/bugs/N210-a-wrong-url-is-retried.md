@@ -1,6 +1,6 @@
 # N210: A wrong URL that serves a web page is retried for 75 seconds
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** With a web server's address in `KINMUL_URL`, a call tried for 75 s and then raised `Unavailable`. Before N19 it was refused at once. The test of that had been changed to put the page in place of a later answer.
 

@@ -1,6 +1,6 @@
 # N211: Chromosome 23 of other species is still X in three places
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** Kinship of a sheep file with the chromosomes 1 to 26 and X left out the autosomes 23, 24 and 26. In cattle, a variant on 23 and one on X at the same position were refused as duplicates. A cattle VCF with DS and no GT was refused at chromosome 23, and lost three autosomes with `--drop-unusable`.
 

@@ -1,6 +1,6 @@
 # N212: A stored cohort forgets its species
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** `kinmul kinship sheep.pgen` was refused for its `##chrSet` line. After `kinmul upload`, kinship and grm of the stored cohort ran over 460 of its 520 autosomal markers, without the chromosomes 23, 24 and 26.
 

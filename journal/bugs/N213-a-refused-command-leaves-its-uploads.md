@@ -1,6 +1,6 @@
 # N213: A refused command leaves its uploads in the quota
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** `kinmul.multiply(a, b, p=2, q=2, workers=3)` was refused, and left two nameless cohorts that counted against the user's quota. Each further try left two more. If one cohort was refused, the other stayed, whole or as an unfinished upload.
 

@@ -1,6 +1,6 @@
 # N214: Sample IDs and the page's pairs rest on one coordinator's word
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** A proxy in place of a coordinator's memory changed one bit of a manifest. The client then gave the pairs of `york2` to `york3`, with no error. It also accepted a manifest with another tile number or shape, changed labels of a stored cohort, and a cohort whose IDs had changed on their way in. The web page showed whatever `/pairs` answered.
 

@@ -1,6 +1,6 @@
 # N215: A cohort that is deleted while it is shared can be passed on for ever
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** Ann shared a cohort with everyone, Bob multiplied it by an identity matrix, and Ann deleted it. Bob could then share his result, which is her genotypes, with a user whose account was made later. She could no longer end the sharing.
 

@@ -1,6 +1,6 @@
 # N217: `--align` takes a counted reference base for a deletion
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** One `.bim` had the alleles `A 0` at a site where everybody has the reference base. The other cohort had the deletion AT>A there. `--align` gave everybody two copies of the deletion, and 120 of 144 entries were wrong.
 

@@ -1,6 +1,6 @@
 # N218: A second `--keep` or `--extract` replaces the first
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** `kinmul multiply x.bed --keep cases --keep controls` used the controls alone, and said nothing.
 

@@ -1,6 +1,6 @@
 # N219: The R example spoils sample IDs
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** Under `LC_ALL=C`, `examples/multiply.R` wrote José as `Jos<U+00E9>`. The members of a pedigree who are numbered within their families got the same row names.
 

@@ -1,6 +1,6 @@
 # N22: `verify` passes a cut list, and a matrix without its IDs
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** An `--above` list without its `.json` was cut to 1 of its 196 entries, and `verify` said that none was left out. A matrix that had lost its `.grm.id` passed as matching its provenance.
 

@@ -1,6 +1,6 @@
 # N220: Three more files of other species are refused or misread
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** A VCF or BCF that `plink2 --sheep` had written was refused as damaged. `client.kinship` of a stored cohort counted its chromosome Z. A sheep VCF with DS and no GT lost the autosomes 23, 24 and 26 with `--drop-unusable`.
 

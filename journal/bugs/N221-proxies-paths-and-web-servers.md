@@ -1,6 +1,6 @@
 # N221: A proxy whose path has `/v1/` does not work, and a web server ends a failover
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** With `KINMUL_URL=http://gateway/api/v1/kinmul`, every call was refused with HTTP 404. With one sound address and one at which a web server answered 404 or 302, most calls were refused. A deeply nested answer to the challenge raised `RecursionError`.
 

@@ -1,6 +1,6 @@
 # N23: No note although most of a `--keep` list is not found
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** Of 10 listed samples, 3 existed. There was no note if both cohorts had those 3, and none from an upload or a filter.
 

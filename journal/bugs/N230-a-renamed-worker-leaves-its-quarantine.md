@@ -1,6 +1,6 @@
 # N230: A worker that is renamed leaves its quarantine behind
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** It was a lead of [R9](R9-leads-in-the-latest-fixes.md). On a cluster of three nodes, `worker-001` was marked as quarantined in the ledger. After `kinmul up --workers 6`, that node's two workers were both live (P19).
 

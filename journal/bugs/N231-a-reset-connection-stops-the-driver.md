@@ -1,6 +1,6 @@
 # N231: After a reset connection, the driver starts no worker for five minutes
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** In the checker's run with seed 7501, all workers' nodes were restarted soon after a spell of reset connections. They joined Ray, but no worker was started for over three minutes, and all jobs stood still (P35). A script that resets only the head's answers to the driver showed the same.
 

@@ -1,6 +1,6 @@
 # N234: A result of a cohort that was once shared with everyone reaches a group's later members
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** Ann shared a cohort with everyone. Bob multiplied it by an identity matrix, and shared the result with a group of his own. Ann deleted the cohort. Bob then added a user whose account was made afterwards, and that user read her genotypes (P44).
 

@@ -1,6 +1,6 @@
 # N235: A quoted X counts as an autosome
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** A `.pvar` whose chromosomes were in quotes, as R writes them, was accepted, though plink2 refuses it. `"X"` was then kept among the autosomes, and likewise in a `.bim` (P21, P22).
 

@@ -1,6 +1,6 @@
 # N236: A Zarr array that has lost its metadata is passed over
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** A `call_DS` folder had lost its metadata file, and the rounded genotypes were read without `--hard-calls`. A mask or the markers' IDs were left out likewise (P21).
 

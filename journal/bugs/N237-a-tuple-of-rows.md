@@ -1,6 +1,6 @@
 # N237: A tuple of rows selects something else than in numpy
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** `table[(), :]` gave every row, and `table[(1,), :]` lacked an axis (P11).
 

@@ -1,6 +1,6 @@
 # N238: A dosage without a digit is read as 0
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** In a VCF without `GT`, a `DS` of `,.`, or of `-` or `+` where it is declared an integer, was read as 0 (P21).
 

@@ -1,6 +1,6 @@
 # N24: Values that the parser cuts, and a stale `.pvar`
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** A `DS` of `0,9` was read as 0, and so was an empty one. The calls `0/65537` and `0/4294967297` were read as `0/1`, and `0/65535` as missing. A `.pvar` was
 used although the `.pvar.zst` beside it had other markers.

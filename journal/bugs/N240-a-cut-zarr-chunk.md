@@ -1,6 +1,6 @@
 # N240: A cut chunk of VCF Zarr is read as other calls
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** A chunk that Blosc had compressed, for example with LZ4, and that lacked its last bytes gave wrong calls or sample IDs without an error. So did an empty shard, and a cut shard with its index at the start.
 

@@ -1,6 +1,6 @@
 # N241: A position is read in part
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** A `.pvar` position `1e+05`, as R writes 100000, was read as 1, and so was `1,000`. In a VCF an empty position was read as 0, 3000000000 as a negative number, and 4294967398 as 102. A `.bim` was read rightly or refused.
 

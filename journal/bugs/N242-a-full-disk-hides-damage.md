@@ -1,6 +1,6 @@
 # N242: A full temporary disk hides htslib's complaints
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** A VCF or BCF with a damaged header line, which is refused otherwise, was accepted while the temporary folder was full. Damage among the records was still refused in every trial, but without htslib's reason.
 

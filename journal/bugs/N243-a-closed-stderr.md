@@ -1,6 +1,6 @@
 # N243: With stderr closed, remarks end up among the data
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** After `2>&-`, notes and errors were printed on stdout, before the JSON or the list. A file that the command opened got descriptor 2, and with it whatever a native library wrote there.
 

@@ -1,6 +1,6 @@
 # N244: A `.pvar` that has lost an ALT gives wrong calls
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** A `.pvar` whose last line was cut from `G,T` to `G` was read without an error, and every T was counted as a G. The same holds for any line that is edited so.
 

@@ -1,6 +1,6 @@
 # N245: `--align` takes a reference base for a deletion that a `.bim` lists the other way round
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** One `.bim` had `0 A` at a site where everybody has the reference base. The other had the deletion AT>A as `AT A`, as PLINK 1 writes it if the deletion is the commoner allele. They were matched, and 72 of 144 entries were wrong.
 

@@ -1,6 +1,6 @@
 # N246: Dosages on another species' numbered X are read as diploid
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** A cattle VCF declared 29 autosomes, wrote X as 30, and had DS without GT. A bull's DS of 1 was read as heterozygous.
 

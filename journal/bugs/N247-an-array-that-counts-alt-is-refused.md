@@ -1,6 +1,6 @@
 # N247: An array with `REF`, `ALT` and `counted` is refused
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** A DataArray that counted ALT, and said so beside `REF` and `ALT`, was refused against a VCF of the same calls, as having the alleles A/A.
 

@@ -1,6 +1,6 @@
 # N248: An address that once answered 404 stays written off
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** Two proxies answered 404 in turn while their backends were restarted. A client got past the first, and was refused at the second as if its URL were wrong, although the first was sound again.
 

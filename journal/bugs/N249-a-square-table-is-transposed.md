@@ -1,6 +1,6 @@
 # N249: A square table is transposed on one coordinator's word
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** A proxy in place of a coordinator's memory turned on a manifest's `transposed`. For two cohorts of 30 samples the client returned the transpose under the right IDs, with no error.
 
@@ -10,4 +10,4 @@ Status: fixed. Found by a tester.
 
 **Cost.** None.
 
-**Test.** `test_a_square_table_is_not_transposed_on_a_coordinators_word` in `tests/client/test_changed_answers.py` and in `tests/api/test_page.py`. The tester's case no longer shows the bug.
+**Test.** `test_a_square_table_is_not_transposed_on_a_coordinators_word` in `tests/client/test_changed_answers.py` and in `tests/api/test_page.py`. The testing model's case no longer shows the bug.

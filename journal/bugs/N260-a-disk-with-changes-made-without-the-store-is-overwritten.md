@@ -1,6 +1,6 @@
 # N260: A right ledger disk is overwritten if its last changes were confirmed without the store
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** It was a lead of [R9](R9-leads-in-the-latest-fixes.md). A user was added while the store was away. The coordinator was stopped, and all three ledger nodes and etcd came up on old disks. A right disk that was then put back was copied over within 6 s.
 When the coordinator started, it asked for that very disk.

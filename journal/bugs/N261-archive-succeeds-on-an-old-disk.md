@@ -1,6 +1,6 @@
 # N261: `kinmul archive` succeeds while the ledger or the store is on an old disk
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** The command said that every table was archived, and exited with 0, while the service refused all requests for an old disk. An operator may take that as leave to wipe the workers.
 

@@ -1,6 +1,6 @@
 # N262: A new store is called full after a restore, since the former one was
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** A snapshot was made while the store refused a table's tiles. The restored ledger refused uploads as `no-room`, though its store was empty.
 

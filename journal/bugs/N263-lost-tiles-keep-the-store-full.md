@@ -1,6 +1,6 @@
 # N263: A waiting job's lost tiles keep the store "full" for ever
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** The store's disk filled while a job with a minimum ran, and the job stopped to wait for room. Its tiles' holders lost their disks, and the store's disk was freed. Every upload was still refused as `no-room` and no job started, until that one job was cancelled.
 
@@ -10,4 +10,4 @@ Status: fixed. Found by a tester.
 
 **Cost.** With an S3 of unknown size that is still full, an upload or a job may begin before that next refusal.
 
-**Test.** `test_a_refusal_ends_when_no_tile_is_left_to_offer_again` in `tests/ledger/test_room.py`. It failed without the fix, and has passed once with it. In the tester's case, played once, the job now ends and uploads are taken.
+**Test.** `test_a_refusal_ends_when_no_tile_is_left_to_offer_again` in `tests/ledger/test_room.py`. It failed without the fix, and has passed once with it. In the testing model's case, played once, the job now ends and uploads are taken.

@@ -1,6 +1,6 @@
 # N264: Another branch's erasure ends shares that were given later
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** A user was erased by mistake, and the snapshot from before was restored, so her token worked. She shared a new cohort, and a colleague filtered it. The old cluster got one more backup. A restore of the new cluster's newest snapshot then ended the share,
 and the collector deleted the colleague's cohort. `accept-loss` of an old ledger makes the same kind of branch.

@@ -1,6 +1,6 @@
 # N266: `restore --despite-damage` does not record the cohorts that it knows to be damaged
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** A chunk of a cohort and a table had rotted in the backup. After the restore, `doctor` did not name the cohort. The table stayed unreadable, since its repair chose that cohort over a sound one with the same genotypes.
 
@@ -10,4 +10,4 @@ Status: fixed. Found by a tester.
 
 **Cost.** None.
 
-**Test.** `test_a_cohort_that_rotted_in_the_backup_is_called_damaged` in `tests/backup/test_claims.py`. It failed without the fix, and has passed once with it. In the tester's case, played once, `doctor` now names the cohort and the table is repaired.
+**Test.** `test_a_cohort_that_rotted_in_the_backup_is_called_damaged` in `tests/backup/test_claims.py`. It failed without the fix, and has passed once with it. In the testing model's case, played once, `doctor` now names the cohort and the table is repaired.

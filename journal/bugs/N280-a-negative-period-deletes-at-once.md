@@ -1,6 +1,6 @@
 # N280: A negative period would delete tables at once
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** `policy.keep_tables_s=-1`, which many programs take for "for ever", was accepted. By the code, each table would then expire as soon as it was done (P8).
 

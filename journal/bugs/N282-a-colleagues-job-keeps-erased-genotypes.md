@@ -1,6 +1,6 @@
 # N282: A colleague's job keeps an erased user's genotypes
 
-Status: fixed. Found by a tester, as the first lead of [R10](R10-leads-that-nobody-has-followed.md).
+Status: fixed. Found by a testing model, as the first lead of [R10](R10-leads-that-nobody-has-followed.md).
 
 **How it showed.** Bob's job on Ada's cohort was queued when she was erased. Her genotypes stayed in the store, entered a new backup, and were returned by the job when it ran (P48).
 

@@ -1,6 +1,6 @@
 # N290: Ceph gives up several store nodes while nobody checks the room
 
-Status: fixed. Found by a tester, by the code (lead 11 of R10).
+Status: fixed. Found by a testing model, by the code (lead 11 of R10).
 
 **How it showed.** Five nodes held more than three can. The leading node's supervisor was held up, and two other nodes were killed. Ceph gave both up, and so began to fill the remaining three.
 

@@ -1,6 +1,6 @@
 # N3: A gateway that was frozen for two minutes leaves objects in no listing
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** A store node was frozen during uploads, and thawed 150 s later, when the cohorts had been deleted. It finished its writes. Those chunks were in no listing, so nothing ever deleted or erased them.
 

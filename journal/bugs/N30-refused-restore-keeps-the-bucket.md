@@ -1,6 +1,6 @@
 # N30: A restore that the database refuses has already claimed the bucket
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** A snapshot with the name "Łódź" was restored into a LATIN1 database. The refusal advised a UTF8 database, and the restore into that one was refused too, because another ledger had used the bucket.
 

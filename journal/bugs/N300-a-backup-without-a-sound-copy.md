@@ -1,6 +1,6 @@
 # N300: A backup exits with 0 although no sound copy of an object is left
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** It is lead 2 of R10. A chunk in the backup's folder was emptied, and later the store lost its copy. Both backups after that exited with 0, and the restore stopped at the chunk.
 

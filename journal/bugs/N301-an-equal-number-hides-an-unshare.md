@@ -1,6 +1,6 @@
 # N301: An audit entry of the same number hides another branch's `unshare`
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** It is lead 6 of R10. After a snapshot, a cohort was unshared and shared again. The snapshot was restored, and there the cohort was unshared for good. A restore of the first branch shared it again.
 

@@ -1,6 +1,6 @@
 # N31: A PostgreSQL that hides warnings has an unreplicated commit confirmed
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** On a server with `client_min_messages = error` and an absent synchronous standby, a commit's wait for the standby was cancelled, and the ledger's call returned as if the standby had it. A failover would then lose what was confirmed.
 

@@ -1,6 +1,6 @@
 # N310: Behind PgBouncer, jobs are accepted with `synchronous_commit = off`
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** With PgBouncer in transaction mode, jobs were committed without a sync, on a server that had it on.
 

@@ -1,6 +1,6 @@
 # N311: With `host=a,b` and one port, a frozen first host hides the primary
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** Every call ended with "the ledger did not answer within 5 s", while `port=P,P` worked.
 

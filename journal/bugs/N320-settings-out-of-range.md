@@ -1,6 +1,6 @@
 # N320: A period, size or count that cannot work was accepted
 
-Status: fixed. It was lead 10 of [R10](R10-leads-that-nobody-has-followed.md), and a tester showed it.
+Status: fixed. It was lead 10 of [R10](R10-leads-that-nobody-has-followed.md), and a testing model showed it.
 
 **How it showed.** `policy.abandon_uploads_s=0` dropped uploads while they were being sent. With `1e12` or `inf` the ledger's
 collection failed as a whole, so deleted cohorts never left the store (P48). A negative `token_lifetime_s` issued dead tokens.

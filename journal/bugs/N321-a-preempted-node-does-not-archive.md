@@ -1,6 +1,6 @@
 # N321: A node that Slurm pre-empts does not archive its tiles
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** Slurm sends SIGTERM to every process of a step. The raylet ended and took its worker along, so the supervisor's request to
 archive reached nobody. The script then deleted the folder. A done table had to be computed again, and waited for workers if there were no others.

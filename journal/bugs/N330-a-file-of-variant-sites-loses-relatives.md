@@ -1,6 +1,6 @@
 # N330: A file of variant sites alone loses relatives without a word
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** One person's VCF, as a caller writes it, was aligned with a panel. A second-degree relative became a third-degree one, and third-degree ones vanished. So they did in a merged file with `./.` for 0/0.
 

@@ -1,6 +1,6 @@
 # N331: Sound VCFs are called damaged
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** A VCF was refused as damaged for a `##` line of free text, a GT that begins with its phase, `QD<2` in FILTER, `NA` in DP, a position of `100.0`, a blank line or a tab at the end of a line. plink2 reads most of these.
 

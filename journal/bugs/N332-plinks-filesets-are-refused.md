@@ -1,6 +1,6 @@
 # N332: Filesets that plink2 reads are refused for a wrong cause
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** What `--make-bpgen` and `--make-bed vzs` write was refused for a lost file. So were a `.bim` with a heading, a further column or positions of `100.0`, a `.pvar` with a blank line, and a `.psam` with a space in a phenotype. A chromosome of `23.0` was taken for an autosome.
 

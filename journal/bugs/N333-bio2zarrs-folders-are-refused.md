@@ -1,6 +1,6 @@
 # N333: VCF Zarr from bio2zarr is refused without a remedy
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** bio2zarr stores no chunk that has only 0/0 calls. The refusal named a setting of Zarr that bio2zarr does not offer.
 

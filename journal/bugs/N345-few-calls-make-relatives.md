@@ -1,6 +1,6 @@
 # N345: A sample with few calls has dozens of relatives, and the worse duplicate is kept
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** Among 379 people, one with 31 calls was named parent or child of 43. One with no call was kept by `--unrelated`, since a kinship of NaN is above no threshold. Of two duplicates, the one that lacked 40% of its calls could be the one kept. All counts and coefficients were right.
 

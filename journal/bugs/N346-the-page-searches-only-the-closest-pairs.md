@@ -1,6 +1,6 @@
 # N346: The web page searches only the closest pairs, and rounds ties its own way
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** In an answer of over 5,000 pairs, a search could find no relative of a person who had some, and the legend counted only those 5,000. A `.grm.sp` from the page differed from the command's in the last digit of exact ties.
 

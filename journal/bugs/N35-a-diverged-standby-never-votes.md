@@ -1,6 +1,6 @@
 # N35: A diverged standby stays with a former candidate, and never votes
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** `test_a_former_primary_still_votes_after_a_copy_that_failed` failed once in nine runs. A former primary with diverged log followed one candidate, which then handed over to another.
 That one said for five minutes that it was waiting for the former primary, which was running. There was no primary.

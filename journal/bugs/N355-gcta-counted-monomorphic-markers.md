@@ -1,6 +1,6 @@
 # N355: `--method gcta` counts markers with one allele, which GCTA leaves out
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** With 100 monomorphic markers among 300, every entry was two thirds of GCTA's, and the command said that it was GCTA's matrix.
 

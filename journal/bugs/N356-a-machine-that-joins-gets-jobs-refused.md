@@ -1,6 +1,6 @@
 # N356: one machine that joins gets every job refused
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** Six one-core workers with 2 GiB ran a job. A machine with 64 cores and the same 2 GiB joined, and the job was refused, also while that machine was drained or dead.
 

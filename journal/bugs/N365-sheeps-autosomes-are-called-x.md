@@ -1,6 +1,6 @@
 # N365: The service calls a sheep's autosomes X, Y and MT
 
-Status: fixed. Found by a tester (lead 4 of [R10](R10-leads-that-nobody-has-followed.md)).
+Status: fixed. Found by a testing model (lead 4 of [R10](R10-leads-that-nobody-has-followed.md)).
 
 **How it showed.** `client.kinship` refused a stored flock with the chromosomes 1 to 26 for its "markers on X, Y or MT", and the filter that it advised was refused too. If the flock came from a `.bed`, the filter and `kinmul kinship` left out three autosomes.
 

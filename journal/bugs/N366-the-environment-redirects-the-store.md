@@ -1,6 +1,6 @@
 # N366: Variables in a node's environment decide where genotypes go
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** With `AWS_ENDPOINT_URL_S3` set, a node wrote to that endpoint and not to the configured one. `AWS_SESSION_TOKEN` was sent with kinmul's own key. While fixing that, we found that `HTTP_PROXY` and `ALL_PROXY` diverted the same requests.
 

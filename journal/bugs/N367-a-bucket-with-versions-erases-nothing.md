@@ -1,6 +1,6 @@
 # N367: A bucket with versions keeps every deleted genotype
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** kinmul used an operator's bucket with versioning, reported cohorts and users as erased, and `doctor` found nothing (P48).
 

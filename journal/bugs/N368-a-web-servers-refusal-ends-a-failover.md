@@ -1,6 +1,6 @@
 # N368: A web server that answers 400, 401 or 403 ends a client's failover
 
-Status: fixed. Found by a tester (lead 9 of [R10](R10-leads-that-nobody-has-followed.md)).
+Status: fixed. Found by a testing model (lead 9 of [R10](R10-leads-that-nobody-has-followed.md)).
 
 **How it showed.** `KINMUL_URL` listed a sound coordinator, and an address at which another program answered 400, 401 or 403. A client that asked that one first was refused. Over https, so was one that met a web page or a certificate that it did not trust.
 

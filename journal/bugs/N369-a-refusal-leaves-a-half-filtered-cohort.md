@@ -1,6 +1,6 @@
 # N369: A refusal leaves an unfinished filtered cohort in the quota
 
-Status: fixed. Found by a tester (lead 9 of [R10](R10-leads-that-nobody-has-followed.md)).
+Status: fixed. Found by a testing model (lead 9 of [R10](R10-leads-that-nobody-has-followed.md)).
 
 **How it showed.** A command filtered a stored cohort while it uploaded a file. The file was refused, and the half-made cohort stayed as an upload, which took the user's quota for a day.
 

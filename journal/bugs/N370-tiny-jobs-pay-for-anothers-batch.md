@@ -1,6 +1,6 @@
 # N370: Beside a long job, a researcher's tiny jobs pay for another's batch
 
-Status: fixed. Found by a tester (lead 8 of [R10](R10-leads-that-nobody-has-followed.md)).
+Status: fixed. Found by a testing model (lead 8 of [R10](R10-leads-that-nobody-has-followed.md)).
 
 **How it showed.** Only in the ranks, not on a cluster. A job of 10,000 s runs, and a batch of 101 jobs of 1 s passes it. Near the batch's end Ann runs one job of 1 ms. Her next, at 110 s, gets the rank 4,001, and a third researcher's job of 1 s gets 150. So her tiny jobs wait behind everybody's medium ones for an hour (P36).
 

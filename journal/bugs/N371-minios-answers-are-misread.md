@@ -1,6 +1,6 @@
 # N371: On MinIO uploads stay off, its quota is an outage, and a denial is a full store
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** MinIO lets a signed upload copy another object, so kinmul switched uploads off, and MinIO rejected the policy that the message named. At its quota, kinmul said that the store did not answer. When any S3 denied an upload by its policy, the researcher was told to delete cohorts.
 

@@ -1,6 +1,6 @@
 # N4: A restore that stops at damage leaves genotypes that nobody can erase
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** The newer of two snapshots had a rotten object, so its restore stopped, and the earlier one was restored. After their owner had been erased, the bucket still held the cohorts that only the newer snapshot had.
 

@@ -21,4 +21,4 @@ count is SQLite's `user_version`, which SeaweedFS does not use.
 **Test.** In `tests/store/test_damage.py`: `test_nothing_is_erased_by_an_older_copy_of_the_names` and
 `test_rows_that_sqlite_drops_after_a_flipped_bit_in_its_log_are_missed`.
 The files `test_damage.py` and `test_strangers.py` passed 10 runs of 10, two at a time on a busy machine, but not on two pinned cores.
-Without the fix the first of these fails already where it waits for the count; the loss itself was seen by hand.
+Without the fix the first of these fails already where it waits for the count; the loss itself was seen outside the suite.

@@ -1,6 +1,6 @@
 # N45: After an upgrade or a restore, the first machine to start checks itself
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** A pool of two machines was upgraded from fe26d86 in the usual order: the workers were stopped, then the rest. The first machine to start again misread its inputs. The next job was done, with 23,951 of 90,000 entries wrong.
 

@@ -1,6 +1,6 @@
 # N46: One flipped bit in a coordinator gives a filtered cohort with another person's genotypes
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** One bit was flipped in a coordinator's list of the samples that a filter had chosen. The new cohort had one person's genotypes under another's ID, and its A·Aᵀ had 197 wrong entries.
 

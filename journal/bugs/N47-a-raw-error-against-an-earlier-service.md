@@ -1,6 +1,6 @@
 # N47: The client raises a raw error against an earlier service
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** Against a service of fe26d86, `cohort.counts()` raised pydantic's `ValidationError`.
 

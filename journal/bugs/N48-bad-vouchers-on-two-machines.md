@@ -1,6 +1,6 @@
 # N48: On two machines, a maker whose vouchers are always bad is retried without end
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** The real owner and scheduler were played against two machines, of which one spoiled every voucher. A job of six tiles had not ended after 150 rounds, in which up to 900 checks were thrown away, and it did not say that it waited. It was the same if one machine spoiled the vouchers that it relayed as a checker.
 

@@ -1,6 +1,6 @@
 # N49: On two machines, a checker that spoils every report keeps a textbook job busy for ever
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** The real owner and scheduler were played against two machines, of which one spoiled the voucher in every report of a check. A job with a textbook code was made again and again, and did not say that it waited. Nothing wrong was committed.
 

@@ -1,6 +1,6 @@
 # N5: An abandoned upload takes its name from a newer cohort
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** An upload named `york` hung at a paused coordinator, and was stopped with Ctrl-C. The corrected file was uploaded under that name through
 another coordinator. The first then woke and served the completion, and `kinmul multiply york` gave the old file's table. A filter and a rename

@@ -1,6 +1,6 @@
 # N51: An upgrade forgets a machine that joined, if other workers are listed
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** A pool had one worker node in its configuration, and one that had joined with `kinmul node worker`. Both were stopped for an upgrade from fe26d86. The listed one came back first and misread its inputs, and its next table had 23,951 wrong entries.
 

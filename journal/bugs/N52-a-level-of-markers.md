@@ -1,6 +1,6 @@
 # N52: A DataFrame with rows of (marker, allele) is taken the wrong way round
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** Six markers by four people, with the rows' levels named `snp` and `allele`, was uploaded as six samples by four markers.
 

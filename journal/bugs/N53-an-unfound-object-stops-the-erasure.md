@@ -1,6 +1,6 @@
 # N53: One unfound object stops the replicated store's erasure
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** With one object rotten in all three copies, deleted genotypes stayed on every node's disk until an operator gave that object up.
 

@@ -1,6 +1,6 @@
 # N54: After a restore, a worker that missed the change archives into the former store
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** A cluster was rebuilt from its own configuration with a new store, while one worker's machine was paused. That worker rejoined with the settings that it had read at its start, and copied its tiles to the former store. The ledger called them archived. Once the cohort was deleted, 11 of 12 tables could not be read.
 

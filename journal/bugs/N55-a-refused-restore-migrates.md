@@ -1,6 +1,6 @@
 # N55: A refused restore has already upgraded the ledger
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** `kinmul restore` was pointed at a running cluster of fe26d86 by mistake, and refused. That version could then make no backup, and its coordinator did not start again.
 

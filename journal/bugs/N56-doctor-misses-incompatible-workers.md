@@ -1,6 +1,6 @@
 # N56: `doctor` finds nothing while every worker is incompatible
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** The service's machines were upgraded from fe26d86 before the workers. Jobs were refused, and `doctor` exited with 0.
 

@@ -1,6 +1,6 @@
 # N58: One unreadable file in a backup stops `restore --despite-damage` and `backup --verify`
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** An object of the backup folder answered EIO, as a bad sector does. Both commands ended with that error and no name, and nothing was restored.
 

@@ -1,6 +1,6 @@
 # N6: Counted alleles without the other alleles are thrown away
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** Two cohorts were uploaded over HTTP with `counted` but no `other`, and a tenth of their markers counted different alleles. With `--align` or
 `--maf`, kinship swapped nothing and exited 0, and people had a kinship of under 0.4 with themselves.

@@ -1,6 +1,6 @@
 # N60: With a slow store no table is ever archived
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** With every request to the store delayed by 7 s, a table's tile was copied again and again, and never called archived.
 

@@ -1,6 +1,6 @@
 # N61: A backup is thrown away if the ledger is away as the copying ends
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** The ledger was killed while a backup copied its objects, and started 3 s later. The command exited with 1 and left no snapshot.
 

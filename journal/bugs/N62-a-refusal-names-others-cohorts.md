@@ -1,6 +1,6 @@
 # N62: The refusal for an old disk names users' cohorts to anybody
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** With the store on an old disk, a request with a false token got a 503 that held the IDs of a user's cohorts and tables.
 

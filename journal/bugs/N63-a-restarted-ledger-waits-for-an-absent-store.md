@@ -1,6 +1,6 @@
 # N63: A ledger that restarts while the store is away stops the service
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** `tests/history/test_unarchived.py` failed: ledger and coordinator were restarted with the store down, and every request was refused until it was back.
 

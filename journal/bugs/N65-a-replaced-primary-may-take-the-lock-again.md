@@ -1,6 +1,6 @@
 # N65: A replaced primary may take the lock again without an election
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** By reading; no loss was seen. Patroni lets a PostgreSQL that still runs as a primary take a free lock without `pre_promote`, unless etcd already has the history of a later timeline.
 A standby would then follow it, or replace its own newer data by a copy of it. With only its Patroni frozen, a replaced primary ran on until its supervisor took it for a stalled standby, which takes half a minute.

@@ -1,6 +1,6 @@
 # N66: A standby that cannot follow the primary says that it is ready
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** A node whose log had diverged, and that had no room for a copy, kept its `ready` file. An operator who trusted it might have stopped the next node.
 

@@ -1,6 +1,6 @@
 # N67: Replacing a token is refused if its answer is lost twice
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** In one run of the replicated history test, an administrator's `replace_token` was refused as `bad-input`, since "a request with this key was served already". A store node had just been wiped.
 

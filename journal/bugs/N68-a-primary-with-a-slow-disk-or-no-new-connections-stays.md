@@ -1,6 +1,6 @@
 # N68: A primary with a very slow disk, or that takes no new connections, is never replaced
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** By reading the fix of [H4](H4-a-sick-ledger-primary-is-never-replaced.md). With syncs of 3 to 9 s no request meets its deadline, but each commit cleared the trouble.
 And a firewall that drops only new connections, or a paused postmaster, left the heartbeats' old connections working.
@@ -13,4 +13,4 @@ And a firewall that drops only new connections, or a paused postmaster, left the
 
 **Test.** `test_a_primary_that_is_cut_off_from_the_coordinators_gives_way` now also drops only new connections. The slow disk has only the rule's test in `test_succession.py`.
 
-The test of links passed once in this form. A tester has since slowed a running primary's syncs to 4 s: a standby took over, and a write was confirmed after 25 s. N99 lowered the limit to 1 s. The paused postmaster has not been shown on running nodes.
+The test of links passed once in this form. A testing model has since slowed a running primary's syncs to 4 s: a standby took over, and a write was confirmed after 25 s. N99 lowered the limit to 1 s. The paused postmaster has not been shown on running nodes.

@@ -1,6 +1,6 @@
 # N69: `kinmul accept-loss` stops halfway after two emptied ledger disks
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** By reading. The command went on to compare ledger and store as soon as there was a primary, which confirms nothing until a standby has copied it. It would fail, and had to be run again.
 On a machine that does not reach etcd it failed at once, even if the loss was the store's.

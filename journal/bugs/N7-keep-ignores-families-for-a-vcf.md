@@ -1,6 +1,6 @@
 # N7: `--keep` with FIDs keeps strangers from a cohort that has no FIDs
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** Two studies numbered their people from 1. The list had `york 1` to `york 5` for a `.bed`, and `0 11` to `0 15` for a VCF. The VCF's 1 to 5 were kept too.
 

@@ -1,6 +1,6 @@
 # N70: One machine with a slow link stops jobs
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** In the simulator, a job never ended if one machine's link carried only a trickle, and its report named a sound checker as hung. A source whose pieces were always gone could also remake its own tile without end.
 

@@ -1,6 +1,6 @@
 # N71: On two machines a passing miscount blocks an upload, and a sick machine slows each chunk
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** By reading the fix of [H9](H9-one-sick-machine-fails-sound-jobs-and-uploads.md). After one miscount on a pool of two machines, every later try of that upload met the same disagreement. And if the only other machine could not count, each chunk waited 10 s for it.
 

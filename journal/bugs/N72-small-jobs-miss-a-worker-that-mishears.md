@@ -1,6 +1,6 @@
 # N72: Small jobs do not catch a worker that damages all that it receives
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** In the simulator, after the fix of [H10](H10-a-flaky-sender-gets-sound-workers-quarantined.md), jobs of two tiles never caught such a worker. It cost only time.
 

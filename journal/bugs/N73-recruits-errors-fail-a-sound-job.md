@@ -1,6 +1,6 @@
 # N73: Errors of recruits from two sick machines fail a sound job
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** In 3 of about 800 simulated worlds a job failed whose tasks raised on two of four machines, although its group had no more sick workers than its code could spare.
 

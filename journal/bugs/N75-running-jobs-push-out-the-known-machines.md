@@ -1,6 +1,6 @@
 # N75: Twenty running jobs make an upgrade forget every machine
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** Twenty jobs were running when two machines were stopped for an upgrade. The first machine back misread its inputs and checked itself, and a table had 23,951 wrong entries.
 

@@ -1,6 +1,6 @@
 # N76: One user's queued job stops everybody's jobs
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** Tables never expired. One user queued a job that would fit only if another's tables went. A third user's small job then stayed queued in a store that was mostly empty, until the large one was cancelled.
 

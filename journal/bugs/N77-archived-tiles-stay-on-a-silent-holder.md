@@ -1,6 +1,6 @@
 # N77: Archived tiles stay on a holder that was briefly silent
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** One of two workers was paused twice for 8 s, while the other archived their tiles. It then held 39.8 of its 40 MB, and the job and another user's hung.
 

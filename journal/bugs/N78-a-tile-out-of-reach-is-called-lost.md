@@ -1,6 +1,6 @@
 # N78: A table is called lost after a passing fault of an operator's S3
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** An S3 answered 500 for one table's objects for 95 s. Its cohort had been deleted. A reader was told that a tile was lost, and the job's `error` still said so when the table read rightly again.
 

@@ -1,6 +1,6 @@
 # N8: Four more labelled inputs are misread
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** A DataFrame whose default column numbers had been shuffled was paired by position with the original. People by rs numbers with an index called
 `SID` gave a table of markers. So did a DataArray with `variant_id` along `dim_0`, and a DataFrame of markers by (IID, FID).

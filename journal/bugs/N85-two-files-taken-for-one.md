@@ -1,6 +1,6 @@
 # N85: Two different files are taken for one
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** `kinmul multiply geno.npy link/../geno.npy`, where `link` leads to a folder elsewhere, wrote A·Aᵀ, and `verify` agreed.
 

@@ -1,6 +1,6 @@
 # N86: Rows with markers' names in one level are taken for samples
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** Six markers by four people gave a 6 x 6 table if the rows' index was (ID, ALT) or (CHROM, ID), if N52's frame was wrapped in a DataArray, or if a DataArray had `chrom` and `pos` along its rows.
 

@@ -1,6 +1,6 @@
 # N87: IDs in a `.fam` are cut at Unicode spaces
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** With a no-break space after the `P` of every IID, everybody was `P` in the `.kin0`, and `verify` agreed. plink2 keeps such IDs whole.
 

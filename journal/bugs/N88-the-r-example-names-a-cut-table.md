@@ -1,6 +1,6 @@
 # N88: The R example gives a cut table its final name
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** When the disk refused the table's last buffer, `examples/multiply.R` replaced the earlier table with the cut one and exited 0.
 

@@ -1,6 +1,6 @@
 # N89: A marker's copy counts twice unless it is written the same way
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** A file with each of 10 markers twice gave kinship over 20 markers if the copies had their alleles swapped, flipped or in lower case, or `chr1` for `1`.
 

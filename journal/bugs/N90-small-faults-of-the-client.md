@@ -1,6 +1,6 @@
 # N90: Small faults of the client and the readers
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** Raw errors came from a file name that is not UTF-8, `grm -o .`, a bad port in `KINMUL_URL`, `KINMUL_TIMEOUT=nan`, `keep=[[fid, iid]]` and a `bed_reader.open_bed` object. `verify` passed a matrix without its `.grm.N.bin`. A missing integer `DS` was refused as fractional. Integers in `keep=` never matched. Labels that were bytes became IDs like `b'NA1'`. An unquoted `chr*.npy` was joined as chr1, chr10, chr2, and a quoted one by number. `NC_000023.11` counted as an autosome. A link to an open file, as `/dev/stdout` is, passed the check of outputs, after which the link itself would be replaced.
 

@@ -1,6 +1,6 @@
 # N91: After a spell of reset connections, sound workers stay down
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** For 12 s some packets were answered by a reset that only their sender heard, as by a firewall that has lost its state. Two of four workers were still down two minutes later, and a job waited for them.
 

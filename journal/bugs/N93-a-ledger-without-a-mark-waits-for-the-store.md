@@ -1,6 +1,6 @@
 # N93: A ledger that has no mark yet is not used until the store answers
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** A new cluster whose store had not been started refused every request, also to add a user. So would a folder of fe26d86 whose store is away at the first start.
 

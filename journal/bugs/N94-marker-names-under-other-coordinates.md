@@ -1,6 +1,6 @@
 # N94: A DataArray's marker names are dropped under some coordinates
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** Two DataArrays had the same markers in different orders, under a coordinate `rsid`, `marker` or `snp_id`, with names like `AX-11086525` and no positions. They were paired column by column.
 

@@ -1,6 +1,6 @@
 # N95: Where tables expire, one large waiting job holds back everybody's jobs
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** Tables were kept for 30 days, and the store was 16% full. One user submitted a job that would fit only once another's tables had expired. A third user's small job then stayed queued, and the administrator could not cancel the first.
 

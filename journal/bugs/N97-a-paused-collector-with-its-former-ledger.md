@@ -1,6 +1,6 @@
 # N97: A paused collector deletes restored cohorts if its former ledger still runs
 
-Status: fixed. Found by a tester.
+Status: fixed. Found by a testing model.
 
 **How it showed.** As in N59, but the new ledger had another address and the former one ran on. 32 of 40 restored cohorts were deleted.
 
@@ -12,4 +12,4 @@ The permit lapses as soon as either the monotonic clock or the wall clock says s
 **Cost.** Two more listings for every 5 s of deleting.
 
 **Test.** `test_a_collector_that_was_stopped_does_not_delete_on_the_word_of_its_former_ledger` in `tests/backup/test_claims.py`, for each of the three ways.
-It failed without the fix, and has passed twice. The tester's case, played once, kept all 40 cohorts.
+It failed without the fix, and has passed twice. The testing model's case, played once, kept all 40 cohorts.

@@ -1,6 +1,6 @@
 # R10: Leads that nobody has followed
 
-Status: settled. Found by a tester.
+Status: settled. Found by a testing model.
 
 **What is known.** These were seen once or come from reading the code.
 

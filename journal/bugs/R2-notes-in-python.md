@@ -1,6 +1,6 @@
 # R2: Python lacks the command line's notes
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** `kinmul.multiply` paired an array with a labelled cohort by position, and said nothing. Nor did it say that most of a `keep` list
 was in neither cohort.

@@ -1,6 +1,6 @@
 # R3: A claim does not check its owner
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** It was read in the code, and then shown on a ledger that was made to lose a claim. Two coordinators were given the same job at the same epoch, and both could commit to it or fail it.
 

@@ -1,6 +1,6 @@
 # R5: A restore revives tokens, and Ray's users can reach a coordinator on their node
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **What is known.** A restore revives revoked tokens. The bucket policy that keeps uploads from copying others' objects is checked only once (`store/upload_guard.py`). Ray's metrics port wants no credential. Without `--head`, Ray's users reach a coordinator's secrets.
 

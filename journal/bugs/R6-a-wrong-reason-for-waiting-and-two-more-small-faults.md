@@ -1,6 +1,6 @@
 # R6: A wrong reason for waiting, and two more small faults
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** By reading. With under two live workers, a running job said that it waited for a coordinator. `doctor` did not count `worker.tile_bytes`. Erasing a user with 150,000 shares always passed the ledger's deadline.
 

@@ -1,6 +1,6 @@
 # R7: Three stalls that were seen rarely
 
-Status: open. Found by the review.
+Status: open. Found by a reviewing model.
 
 **What is known.** Two of the three are fixed. The stall of a repair beside paused workers, which the journal records, did not recur in 117 repairs, and its cause is still unknown. About a tenth of the simulator's schedules are repairs, also those with lasting faults, and none has shown it. It has no test. Two relatives have been shown and fixed since: a repair that waited for nodes which had been taken away ([N126](N126-nodes-that-were-killed-and-removed-are-waited-for.md)), and a node that ended with its raylet ([N127](N127-five-clean-exits-of-the-raylet-end-a-node.md)). Neither explains it, but a repair now says what it waits for, which the first stall did not.
 

@@ -1,6 +1,6 @@
 # R8: Doubts about the latest fixes
 
-Status: settled. Found by a tester.
+Status: settled. Found by a testing model.
 
 **What is known.** These came from reading the code or from the simulator. Each is now settled.
 

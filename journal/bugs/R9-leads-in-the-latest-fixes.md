@@ -1,6 +1,6 @@
 # R9: Leads in the latest fixes
 
-Status: settled. Found by a tester.
+Status: settled. Found by a testing model.
 
 **What is known.** The last was seen once, and the others came from reading the code. Each has since been shown, and has an entry of its own.
 

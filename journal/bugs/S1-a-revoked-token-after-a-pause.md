@@ -1,6 +1,6 @@
 # S1: A revoked token works on a resumed machine
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** A machine with a coordinator and the ledger's primary was paused, and an administrator's token was revoked through another coordinator. When the machine
 resumed, requests with that token created new administrators.

@@ -1,6 +1,6 @@
 # S10: One user takes all of the ledger's connections
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** One user shared and unshared a cohort over 2,000 connections. Other users waited 6 s or got 503.
 

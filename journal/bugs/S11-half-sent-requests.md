@@ -1,6 +1,6 @@
 # S11: Half-sent requests crash a coordinator, or get others' jobs failed
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** With 2,020 half-sent requests held against a coordinator that could open 2,000 files, jobs were charged with "Too many open files",
 or the process died.

@@ -1,6 +1,6 @@
 # S2: Another account on the machine gets the administrator's token
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** An account that listened on the coordinator's port while the cluster started was sent the administrator's token by `kinmul up`. It
 could also write among Ray's sockets, if the node's folder had existed with mode 755.

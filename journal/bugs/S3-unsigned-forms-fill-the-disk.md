@@ -1,6 +1,6 @@
 # S3: Anybody without a token can fill the store machine's disk
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** An unsigned `POST` of a form to the bucket was copied to a file in `TMPDIR`, which stayed for as long as the connection did.
 

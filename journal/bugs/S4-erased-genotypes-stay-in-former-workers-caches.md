@@ -1,6 +1,6 @@
 # S4: Erased genotypes stay in former workers' caches
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** Erased genotypes stay for ever in the caches of former workers, after `--workers` changed.
 

@@ -1,6 +1,6 @@
 # S5: One empty upload reserves the whole store
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** One request, which sent no genotypes, reserved the store's last free byte. Others' uploads were refused and their jobs waited. The administrator could not see the upload, and revoking the token freed nothing.
 

@@ -1,6 +1,6 @@
 # S6: Small requests take gigabytes of a coordinator
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** 96 requests of 2 kB take 3 GB of a coordinator, and one request for one pair 1.7 GB.
 

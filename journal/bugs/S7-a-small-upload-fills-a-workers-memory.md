@@ -1,6 +1,6 @@
 # S7: A small upload fills a worker's memory
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** An upload of 49 kB grows a worker of 256 MiB by 1.5 GB.
 

@@ -1,6 +1,6 @@
 # S8: One user's unreadable chunks stall all uploads
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** One user's unreadable chunks stall all uploads for 30 to 45 s.
 

@@ -1,6 +1,6 @@
 # S9: Labels escape the quota
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** With a quota of 5 MB, one user stored 32 MB of sample IDs by completing uploads that were open already. Another kept as much by deleting each cohort after a job on it, and was charged nothing.
 

@@ -1,6 +1,6 @@
 # T2: The history test excuses too much
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** The checker excused every stall while any ledger's disk was full, which hid [H4](H4-a-sick-ledger-primary-is-never-replaced.md). Any fault excused `Unavailable`, and any two struck workers excused falling stripes.
 One worker is always frozen, so the first of these two checks could not fire, and the second needed only one more.

@@ -1,6 +1,6 @@
 # T3: The storm lacks some kinds of fault
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** CI's storm had no partition, no full or hung disk and no SIGTERM. Power cuts and the 300 workers passed by skipping if a mount failed or the host was small.
 

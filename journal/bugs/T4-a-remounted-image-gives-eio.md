@@ -1,6 +1,6 @@
 # T4: A test's disk image gives EIO after its power cut
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** If any process made a mount namespace while a test's image was mounted, the image answered every read with EIO after the test had cut its power and mounted it again.
 

@@ -1,6 +1,6 @@
 # T5: A store node that returns may be the last to erase
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** On SeaweedFS, `tests/api/test_erasure.py[in a deletion]` missed its 40 s in 7 of 25 runs under load. On Ceph we saw no miss, but one run took 31 s on a starved machine, although the returning node had the first turn.
 

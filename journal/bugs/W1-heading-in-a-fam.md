@@ -1,6 +1,6 @@
 # W1: A heading in a `.fam` shifts every ID
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** With a line of headings in the `.fam`, a pair of twins was reported under two other people's IDs, and `verify` agreed.
 

@@ -1,6 +1,6 @@
 # W10: A stranger's shared cohort stands in for a file, and forges rows
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** A cohort that a stranger had shared as `york.bed` was used where that file was absent, and got the command refused where it was
 present. Line breaks in its IDs put rows of the stranger's choice into a `.kin0` file, and escape sequences in its report reached the terminal.

@@ -1,6 +1,6 @@
 # W11: A key returns the table of a cohort that has been replaced
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** A script submitted two cohorts by name with a key. A new release with a missing call, more markers or markers on X was uploaded under the same name, and the script was run again. It got the old release's table, and no error.
 

@@ -1,6 +1,6 @@
 # W12: `align=True` multiplies different variants if a DataArray has positions
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** A person had a kinship of 0.381 with their own copy, when one input was a DataArray with positions.
 

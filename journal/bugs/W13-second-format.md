@@ -1,6 +1,6 @@
 # W13: A second `kinmul grm` in another format leaves the first matrix under the new IDs
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** After `kinmul grm` of the cases, `--sparse` or `--format gemma` of the controls with the same prefix left the cases' `.grm.bin`
 beside the controls' `.grm.id`.

@@ -1,6 +1,6 @@
 # W14: The example's Snakefile keeps old sample IDs
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** After a sample swap was put right in a `.fam`, Snakemake found nothing to do, and the verified table kept the swapped IDs.
 

@@ -1,6 +1,6 @@
 # W15: Zarr folders, DataFrames and `.psam` files are misread in silence
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** A lost file of `variant_contig` put X on the first contig, and a lost shard read as zeros. A missing category became 0, an index of
 IID and FID had them exchanged, and chromosome 23.0 was an autosome. `call_genotype_mask` was ignored, as were a `.psam` of the wrong length beside a

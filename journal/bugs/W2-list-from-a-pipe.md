@@ -1,6 +1,6 @@
 # W2: Two cohorts divide a list from a pipe between them
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** With two cohorts, `--keep <(command)` kept a random part of the list, and exited 0.
 

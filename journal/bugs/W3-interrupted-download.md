@@ -1,6 +1,6 @@
 # W3: An interrupted download leaves the old matrix under the new IDs
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** Ctrl-C near the end of a download over an earlier result left the old matrix beside the new `.grm.id` and `.grm.json`. Tables,
 lists of entries and `.kin0` files had the same flaw.

@@ -1,6 +1,6 @@
 # W4: `--align` takes a site without ALT for a swapped deletion
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** A site with REF A and no ALT was paired with the deletion AT to A, as swapped, if it was in the first cohort. Duplicates got a
 kinship of 0.368.

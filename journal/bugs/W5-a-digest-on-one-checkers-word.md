@@ -1,6 +1,6 @@
 # W5: One flipped bit in one checker's report gives a wrong table
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** One bit flipped in the task number of a passed check, on its way to the coordinator. The table had 1.5 million wrong entries, and every hash matched. A checker that stored a changed tile and reported its hash had the same effect.
 

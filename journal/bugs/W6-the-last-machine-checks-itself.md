@@ -1,6 +1,6 @@
 # W6: After the other machine stops cleanly, a faulty machine checks itself
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** A pool had two machines, of which one misread its inputs. The other was stopped with SIGTERM, as for a reboot. The next job was done, with 23,951 of 90,000 entries wrong.
 

@@ -1,6 +1,6 @@
 # W7: `verify` passes wrong FIDs, and a sparse matrix without its entries
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** A matrix and a table with every FID wrong passed. So did a `.grm.sp` without its `.grm.json` that had only its diagonal, although
 the cutoff was given as `--min`.

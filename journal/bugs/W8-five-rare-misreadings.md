@@ -1,6 +1,6 @@
 # W8: Five uncommon inputs give a wrong answer
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** A masked Dask array lost its mask. A `.npy` that was replaced during its upload was stored as a mixture. `--keep` cut up IDs with
 spaces. `0X` counted as an autosome. A kinship of exactly 0.1 was left out at `min=0.1`.

@@ -1,6 +1,6 @@
 # W9: One flipped bit in a coordinator gives a wrong relationship matrix
 
-Status: fixed. Found by the review.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** One bit flipped in a coordinator's sum of the markers' counts. The relationship matrix was off by 10⁻² and passed every check.
 

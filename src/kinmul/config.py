@@ -306,7 +306,7 @@ def load(path: Path) -> Config:
     try:
         config = parse(_refuse_outdated(path, tomllib.loads(path.read_text())))
     except (tomllib.TOMLDecodeError, BadSetting) as error:
-        raise KinmulError(f"{path}: {error}; docs/operating.md lists the settings") from None
+        raise KinmulError(f"{path}: {error}; docs/settings.md lists the settings") from None
     if config.runs_ceph and config.secrets.admin_token and not config.secrets.ceph_key:
         raise _outdated(path, "fe26d86")  # its store nodes are a SeaweedFS cluster
     return config

@@ -49,7 +49,7 @@ POOLS = {
     DATA_POOL: 8,
 }
 
-# What docs/ceph.md asks of an operator, for the reasons given there.
+# What docs/s3.md asks of an operator, for the reasons given there.
 RECOMMENDED: dict[str, object] = {
     "osd_pool_default_size": 3,
     "osd_pool_default_min_size": 2,
@@ -208,7 +208,7 @@ class Ceph:
             ).raise_for_status()
 
     def new_bucket(self, *, guarded: bool = True) -> dict[str, object]:
-        """The settings with which kinmul uses it. A guarded one has the policy that docs/ceph.md asks for."""
+        """The settings with which kinmul uses it. A guarded one has the policy that docs/s3.md asks for."""
         bucket = f"genotypes-{secrets.token_hex(4)}"
         self.s3("PUT", bucket)
         if guarded:

@@ -24,7 +24,7 @@ COMMAND = Path(sys.executable).with_name("kinmul")
 
 
 def test_the_guide_explains_every_setting():
-    guide = (ROOT / "docs/operating.md").read_text()
+    guide = (ROOT / "docs/settings.md").read_text()
     sections = [
         field for field in msgspec.structs.fields(Config) if isinstance(field.default, msgspec.Struct)
     ]

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-BOUND = 1e-5  # on a kinship, at these tests' sizes. docs/pc-relate.md has the bound for any input
+BOUND = 1e-5  # on a kinship, at these tests' sizes. journal/pc-relate.md has the bound for any input
 
 
 def families(samples, markers, missing=0.01, seed=0, lowest=0.05, groups=3):

@@ -1,8 +1,8 @@
-"""Sums in which each marker has weights of its own, as exact integer products. docs/grm.md has the proof.
+"""Sums in which each marker has weights of its own, as exact integer products.
 
 Such a sum has a real *term* for each marker and each pair of genotypes. The terms are rounded to whole units
 of 2^-fraction_bits, and those that pass 31 bits are cut into *limbs*. Each limb is one of the job's products,
-and is coded and checked like any other.
+and is coded and checked like any other. journal/the-standardised-matrix.md proves the error bound.
 """
 
 import math

@@ -1,6 +1,7 @@
 """The check's own screen of a sparse relationship matrix, and its own sums for the pairs that pass it.
 
-docs/grm.md defines the screen's product. As in `pairs.py`, this need not pass the same pairs as the maker.
+journal/the-matrix-screen.md defines the screen's product. As in `pairs.py`, this need not pass the same pairs
+as the maker.
 """
 
 from collections.abc import Sequence

@@ -21,7 +21,7 @@ from kinmul.ledger.witnessing import Position
 from kinmul.store.client import Missing, Store
 from kinmul.store.keys import MARKS
 
-REMEDY = "back, or give that up with `kinmul accept-loss --config FILE`; see docs/operating.md"
+REMEDY = "back, or give that up with `kinmul accept-loss --config FILE`; see docs/failures.md"
 _STORE_IS_BEHIND = "the store is behind the ledger"
 
 

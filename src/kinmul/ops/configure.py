@@ -44,7 +44,7 @@ def with_settings(config: Config, settings: Iterable[str]) -> Config:
             (whole.setdefault(sections[0], {}) if sections else whole)[key] = _value(text)
             config = parse(whole)
         except (TypeError, BadSetting) as error:
-            raise NodeFailed(f"--set {path}: {error}; docs/operating.md lists the settings") from None
+            raise NodeFailed(f"--set {path}: {error}; docs/settings.md lists the settings") from None
     return config
 
 

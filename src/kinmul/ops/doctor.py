@@ -94,7 +94,7 @@ def _configuration(config: Config, path: Path) -> Iterator[str]:
     if config.tls:
         end = x509.load_pem_x509_certificate(config.tls.certificate.encode()).not_valid_after_utc
         if end - datetime.datetime.now(datetime.UTC) < datetime.timedelta(days=60):
-            yield f"the cluster's certificate ends on {end:%F}; docs/operating.md says how to replace it"
+            yield f"the cluster's certificate ends on {end:%F}; docs/security.md says how to replace it"
 
 
 def _ports(config: Config) -> Iterator[str]:

@@ -23,7 +23,7 @@ log = logging.getLogger(__name__)
 QUOTA_STEP = 0.02  # a smaller change of the room is not worth a new quota
 SETTLE_S = 3  # after which the reports show what an order to the monitors has changed
 OWNER, USER = "owner", "kinmul"
-# RGW 16 obeys these although no signature covers them. docs/ceph.md says what could be done with them.
+# RGW 16 obeys these although no signature covers them. An upload could so copy any object.
 _UNSIGNED = ("copy-source", "acl", "grant-full-control")
 _UNSIGNED_GRANTS = ("grant-read", "grant-read-acp", "grant-write", "grant-write-acp")
 

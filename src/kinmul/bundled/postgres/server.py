@@ -19,7 +19,7 @@ from kinmul.ledger.replicas import durability
 from kinmul.supervision.children import Child, Children, NodeFailed, send, tree
 from kinmul.supervision.private_files import write_private
 
-MAX_CONNECTIONS = 1100  # a pool of 1,000 workers registers at the same moment
+MAX_CONNECTIONS = 1100  # ample: each coordinator opens a few, and workers never connect
 DRAFT = "draft"  # begins the name of a data folder that is still being written, and is never trusted
 
 _SETTINGS = {
