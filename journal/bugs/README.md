@@ -319,4 +319,5 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N501 | [`--new` calls every old ID that two cohorts share a swap](N501-new-pairs-and-false-swaps.md) | the independent check |
 | N620 | [A list of only the new pairs passes for a list of all](N620-new-pairs-pass-for-all.md) | the review |
 | N502 | [An unfinished batch outlives its cohort as an ordinary upload](N502-a-batch-outlives-its-cohort.md) | the independent check |
+| N600 | [A small job does not quarantine its faulty worker](N600-a-faulty-worker-is-not-quarantined.md) | a test |
 | R10 | [Leads that nobody has followed](R10-leads-that-nobody-has-followed.md) | a tester |

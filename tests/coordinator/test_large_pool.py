@@ -82,6 +82,15 @@ async def test_a_cohort_keeps_its_workers_until_they_are_not_to_be_had(thousand)
     assert sum(each.live for each in workers.views(workers.shortlist(PANEL, 24))) == 24
 
 
+async def test_a_released_worker_is_not_taken_for_slow(thousand):
+    workers, _ = thousand
+    first, *others = [session.member for session in workers.sessions.values()]
+    workers.set_members([msgspec.structs.replace(first, quarantined="it was wrong"), *others])
+    assert workers.live_count == 999
+    workers.set_members([first, *others])
+    assert [(each.live, each.slow) for each in workers.views([first.name])] == [(True, False)]
+
+
 async def test_a_worker_that_another_misses_is_called_and_avoided_until_it_answers(thousand):
     workers, engine = thousand
     before, held = engine.calls.copy(), engine.held["worker-2"]

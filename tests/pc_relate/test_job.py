@@ -29,7 +29,7 @@ from tests.genotypes.writers import study, write
 from tests.pc_relate.plain import BOUND, families, founders, kinships, planted
 from tests.steps.local import exact_components
 from tests.waiting import wait_until
-from tests.worker.test_drills import restart
+from tests.worker.test_drills import left_to_the_culprit, restart, unheld
 
 # ruff: noqa: F811
 
@@ -271,15 +271,11 @@ def test_a_job_outlives_its_cohorts_and_passes_frozen_workers(cluster, client):
 
 @pytest.mark.parametrize("drill", ["miscompute", "misreduce", "misread"])
 def test_a_faulty_worker_is_caught_and_nobody_else(cluster, client, drill):
-    """It takes several cohorts, since each always places the workers alike, and some points have no tile."""
-    cases = [prepared(client, p=1, q=6, workers=6) for _ in range(8)]
-    restart(cluster, culprit := cluster.workers[0], {"KINMUL_DRILL": drill})
+    request, expected = prepared(client, p=2, q=3, workers=6)
+    restart(cluster, culprit := cluster.workers[0], unheld(drill))
     cluster.wait_for_state("live")
-    for request, expected in cases:
-        job = request.submit()
-        assert contents(job) == expected
-        if job.report()["quarantined"]:
-            break
+    job = left_to_the_culprit(cluster, "multiply", request.submit)
+    assert contents(job) == expected
     assert [each.name for each in client.workers() if each.quarantined] == [culprit.name]
     cluster.revive()
 

@@ -39,6 +39,22 @@ def restart(cluster, worker, env):
     wait_until(lambda: cluster.states().get(worker.name) == "live", "the worker to be back")
 
 
+def unheld(drill):
+    """The environment of a faulty worker that goes on while `Cluster.holding` stops the others."""
+    return {"KINMUL_DRILL": drill, "KINMUL_HOLD": ""}
+
+
+def left_to_the_culprit(cluster, task, submit):
+    """A job in which no other worker does this kind of task, until somebody is quarantined.
+
+    A small job may otherwise give the culprit nothing to do, and then rightly names nobody.
+    """
+    with cluster.holding(task):
+        job = submit()
+        wait_until(lambda: "quarantined" in cluster.states().values(), "a quarantine")
+    return job
+
+
 def pairs():
     """The same cohorts place workers alike, so the culprit might never get to decode or check their tiles."""
     yield A, B

@@ -1,11 +1,14 @@
 """A machine whose products and checks are wrong in the same way gets no wrong tile through."""
 
 from collections.abc import Iterator
+from functools import partial
 
+import numpy as np
 import pytest
 
 from tests import matrices
 from tests.cluster import Cluster, running, wait_until
+from tests.worker.test_drills import left_to_the_culprit, unheld
 
 # Samples of A and of B, and the code.
 JOBS = {
@@ -15,6 +18,9 @@ JOBS = {
     "one entry": (1, 1, {}),
     "uncoded": (3000, 3000, {"scheme": "uncoded"}),
 }
+A, B = matrices.cohort(200, 500, 1), matrices.cohort(200, 500, 2)
+# The cohorts, and the least kinship. Among twins, a misread row would lose its pair.
+KINSHIPS = {"within": ([A], None), "between": ([A, B], None), "screened": ([np.tile(A[:100], (2, 1))], 0.4)}
 
 
 @pytest.fixture(scope="module")
@@ -23,7 +29,7 @@ def drilled() -> Iterator[Cluster]:
         culprit = cluster.workers[0]
         culprit.kill()
         wait_until(lambda: cluster.states().get(culprit.name, "live") != "live", "the worker to be missed")
-        culprit.restart({"KINMUL_DRILL": "misread"})
+        culprit.restart(unheld("misread"))
         yield cluster
 
 
@@ -47,12 +53,13 @@ def test_every_table_is_exact_and_only_the_culprit_is_quarantined(cluster: Clust
     assert named == [cluster.workers[0].name]
 
 
-@pytest.mark.parametrize(("seeds", "p", "q"), [([1], 1, 4), ([1, 2], 2, 2)], ids=["within", "between"])
-def test_kinship_is_the_same_as_without_the_culprit(cluster: Cluster, seeds, p, q) -> None:
-    """Every point has a tile. Within one cohort, 2 x 2 would leave the point below the diagonal without."""
-    client = cluster.connect()
-    cohorts = [client.upload(matrices.cohort(200, 500, seed)) for seed in seeds]
-    job = client.kinship(*cohorts, p=p, q=q, workers=4, reuse=False)
+@pytest.mark.parametrize("task", ["multiply", "check"])
+@pytest.mark.parametrize("kind", KINSHIPS)
+def test_kinship_is_the_same_as_without_the_culprit(cluster: Cluster, kind: str, task: str) -> None:
+    (sides, minimum), client = KINSHIPS[kind], cluster.connect()
+    cohorts = list(map(client.upload, sides))
+    kinship = partial(client.kinship, *cohorts, min=minimum, reuse=False)
+    job = left_to_the_culprit(cluster, task, partial(kinship, p=2, q=2, workers=4))
     pairs = job.result(timeout=100).read()
+    assert len(pairs) and pairs.tobytes() == kinship().result(timeout=100).read().tobytes()
     assert job.report()["quarantined"] == [cluster.workers[0].name]
-    assert pairs.tobytes() == client.kinship(*cohorts, reuse=False).result(timeout=100).read().tobytes()

@@ -128,6 +128,9 @@ class Runner:
         self._require_ready()
         return self._pool.views()
 
+    def worker_released(self, name: str) -> None:
+        self._pool.lift_ban(name)
+
     def census(self) -> Census:
         self._require_ready()
         return self._pool.census

@@ -237,6 +237,10 @@ class Pool:
         if session := self.sessions.get(name):
             self._update_liveness(session)
 
+    def lift_ban(self, name: str) -> None:
+        """The ledger's list never shows a quarantine that was ended before the list was next read."""
+        self._banned.pop(name, None)
+
     def send(self, name: str) -> None:
         """Sends this worker's assignment soon. A live worker then answers the previous call at once."""
         if session := self.sessions.get(name):
@@ -416,8 +420,6 @@ class Pool:
             self._absent[member.name] = None
         if live != session.live:
             self._set_live(session, live)
-            if live and session.tried:
-                self.health.suspect(member.name, time.monotonic())
             log.info("%s is %s", member.name, "live" if live else "not live")
             for tenant in list(session.tenants.values()):
                 tenant.worker_changed(member.name, up=live, for_good=banned)

@@ -57,7 +57,7 @@ class Health:
         return list(self._ailing)
 
     def suspect(self, name: str, now: float) -> None:
-        """Another worker has missed it, or it is back from a silence that may well come again."""
+        """Another worker has missed it."""
         self._note(name, Ailment.SLOW, now + SLOW_S)
 
     def fell_silent(self, name: str) -> None:

@@ -80,6 +80,7 @@ async def release_worker(
     """Ends a worker's quarantine or draining."""
     require_admin(user)
     _record(user, "released", name, await service.ledger.members.release(name, key))
+    service.runner.worker_released(name)
 
 
 @router.post("/v1/workers/{name}/drain", status_code=204)
