@@ -65,3 +65,8 @@ A table of 36,000² in 1,044 tiles and 1.17 GB, with two coordinators, three run
   disk, and the machine's other load changed as much, so this does not settle how much archiving slows a job on separate machines.
 
 Without the syncs in `worker/tile_files.py` the power-cut test fails, since tiles are computed again. Without the pin, the test that wipes every worker fails with a lost tile.
+
+## The workers' disks are not a second store
+
+They are a cache, whose contents can be computed again from the cohorts. So a lost copy is not replaced, since archiving the other one is as quick, and nothing is rebalanced or listed.
+A segment is computed again once both holders have been silent for 3 s while a reader waits, or for 30 s while none does.

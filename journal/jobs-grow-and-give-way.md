@@ -29,6 +29,18 @@ one started from the same point again, for ever. Fair queuing needs each user's 
 pool, forty times over. So only those jobs count that have passed the job that is now first. Shares in the model are then 50% within 8 points, for 1 to 100 jobs
 waiting and sizes that differ twentyfold. A job that its owner had deleted was forgotten, so a script that deleted each at once could get more than its share, until [N205](bugs/N205-researchers-pass-a-large-job-without-limit.md).
 
+## What a rank reaches
+
+| a job waits for | what a more urgent job gets |
+| --- | --- |
+| a core | The other job's product is paused within milliseconds, and goes on afterwards. This needs room for both in `worker.memory_bytes`; without it, the job waits for one product, under half a second. |
+| its inputs | Its chunks are asked for at once. While it can use every core of a worker, other jobs put off their own fetching there, for up to five seconds. Tiles to be checked wait for up to a second. |
+| the archive's use of a worker | Before each tile, copying gives way for 0.2 s to any other job that has under five seconds left. |
+| the store | While a cohort is being uploaded, archiving and long downloads use a quarter of their streams, beside those that a slow worker holds up. Tiles that a job waits for do not give way. |
+
+Transfers that have begun are not interrupted, and a worker serves the chunks that others ask of it in the order of their requests. S3 has no priorities,
+so kinmul can only send it less.
+
 ## Joining and leaving
 
 A group that left at once, whenever another job came, would throw away its cache for a job that is mostly over in a tenth of a second. So leaving is lazy. Workers tell a job's
