@@ -53,7 +53,7 @@ class People:
 
 
 def is_right(people: People, found: Any) -> bool:
-    """The limit leaves room for the pairs' own numbers of markers, which a small cohort is divided by."""
+    """The limit leaves room for the pairs' own numbers of markers, which exact components have."""
 
     def standardised(calls: NDArray[np.int8]) -> NDArray[np.float64]:
         p = found.frequencies[: calls.shape[1]]
@@ -96,7 +96,7 @@ def where_time_went(spans: list[models.Span]) -> dict[str, Any]:
 
 def measure(client: Any, people: People, cohort: Any, scheme: str, asked: argparse.Namespace) -> bytes:
     options = {"pcs": asked.pcs, "missing": "pairwise", "reuse": False, "scheme": scheme}
-    began = time.perf_counter()
+    options["approx"], began = not asked.exact, time.perf_counter()
     job = client.submit_request(models.Submission(a=cohort.id, reducer="pca", **options))
     try:
         scores, seconds = (found := job.result(asked.timeout)).scores, time.perf_counter() - began
@@ -129,6 +129,7 @@ def main() -> None:
     parser.add_argument("--pcs", type=int, default=10)
     parser.add_argument("--runs", type=int, default=2, help="the first is cold. With 0 it only uploads")
     parser.add_argument("--schemes", default="polynomial", help="in turn: polynomial,uncoded")
+    parser.add_argument("--exact", action="store_true", help="counts every pair, and is not `--approx`")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--timeout", type=float, default=150, help="for each run")
     parser.add_argument("--keep", action="store_true", help="the cohort, for the next time")

@@ -64,6 +64,7 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [Jobs of several steps: PCA and projection](jobs-of-several-steps.md)
 - [PCA as plink2 gives it](pca-as-plink2-gives-it.md)
 - [PCA on the pool](pca-on-the-pool.md)
+- [PCA of the whole matrix, for many samples with missing calls](pca-of-the-whole-matrix.md)
 - [PC-Relate from the plain product](pc-relate.md)
 - [Which components PC-Relate gets](components-for-pc-relate.md)
 

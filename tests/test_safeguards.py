@@ -75,6 +75,13 @@ SAFEGUARDS = {
         "steps/test_asking.py -k one_witness",
         "assert ",
     ),
+    "keepers on two machines agree": Sabotage(
+        "worker/steps/matrix/asking.py",
+        "return self._workers.crew.machines.get(name, name)",
+        "return name",
+        "steps/test_kept_matrix.py -k one_witness",
+        "assert ",
+    ),
     "the check's own codings": Sabotage(
         "worker/tasks/sketching.py",
         "pairs = codings.required(plan.reducer.kind, has_missing=has_missing, centred=not plan.rounding)",

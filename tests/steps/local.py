@@ -6,8 +6,9 @@ from functools import partial
 
 import numpy as np
 
-from kinmul.analyses.steps import pca
-from kinmul.analyses.steps.interface import NOTHING, Begin, Collect, Genotypes, Read
+from kinmul.analyses.steps import pair_counts, pca
+from kinmul.analyses.steps.interface import NOTHING, Begin, Collect, Genotypes, MatrixStep, Read
+from kinmul.arithmetic.thin import symmetric
 from kinmul.arithmetic.thin.share import Shape, Share
 from kinmul.arithmetic.thin.step import CODINGS
 from kinmul.data.packing import count_missing, pack
@@ -47,7 +48,7 @@ def run_packed(analysis, packed, markers, numbers=None, threads=1):
         over: Product(packed, shape, {0: 1}, missing_share=missing, threads=threads)
         for over, shape in shapes.items()
     }
-    begun = deque()
+    begun, matrix = deque(), []
 
     def obey(order):
         match order:
@@ -58,6 +59,11 @@ def run_packed(analysis, packed, markers, numbers=None, threads=1):
             case Read(samples, some, works):
                 rows = packed[samples, some.start // 4 : -(-some.stop // 4)]
                 list(products["markers"].pool.map(lambda work: work(rows), works))
+            case MatrixStep(samples, frequencies, vectors, scale):
+                matrix[:] = matrix or [whole_matrix(packed[samples], frequencies)]
+                fours = np.pad(vectors, ((0, -len(vectors) % 4), (0, 0))).reshape(-1, 4, len(samples))
+                images = [matrix[0].multiply(slice(None), each, scale) for each in fours]
+                return np.vstack(images)[None, : len(vectors)]
             case step:
                 return products[step.over](step.planes, step.thin)[:, :, : shapes[step.over].outputs]
         return NOTHING
@@ -68,6 +74,16 @@ def run_packed(analysis, packed, markers, numbers=None, threads=1):
             sums = obey(steps.send(sums))
     except StopIteration as end:
         return end.value
+
+
+def whole_matrix(packed, frequencies):
+    [(_, tiles)], terms = symmetric.divide(len(packed), 1), pair_counts.terms_of(frequencies.tobytes())
+    part = symmetric.Part(tiles, partial(np.empty, dtype=np.uint8))
+    for nth, tile in enumerate(tiles):
+        bands = [packed[band * symmetric.TILE :][: symmetric.TILE] for band in tile]
+        totals = pair_counts.sums(*bands, terms), pair_counts.counts(*bands, len(terms))
+        part.put(nth, pair_counts.relationships(*totals))
+    return part
 
 
 def plainly(calls, over, planes, thin):

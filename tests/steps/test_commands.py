@@ -153,14 +153,25 @@ def test_verify_holds_a_result_of_the_first_version_to_that_versions_matrix(here
     kinmul.verify("a.eigenvec", "a.bed", missing="pairwise")
 
 
-def test_the_command_says_when_there_are_too_many_pairs_to_count(run):
-    write(replace(study(5001, 200), calls=populations(5001, 200, missing=0.02)), Path("many.bed"))
-    assert "taken from the two call rates" in run(f"pca many.bed --pcs 2 {OPTIONS} -o many").stderr
+def test_over_5000_samples_have_plink2s_matrix_unless_an_approximation_is_asked_for(run):
+    calls = populations(5001, 200, missing=0.02)
+    calls[:2500, :10] = 3
+    write(replace(study(*calls.shape), calls=calls), Path("many.bed"))
+    assert "call rates" not in run(f"pca many.bed --pcs 4 {OPTIONS} -o exact").stderr
+    z, called, vectors = local.standardised(calls), (calls < 3).astype(np.float32), table("exact.eigenvec")[2]
+    images = z @ z.T / (called @ called.T) @ vectors / np.loadtxt("exact.eigenval")
+    assert np.linalg.norm(images - vectors, axis=0).max() < 1e-5
+    kinmul.verify("exact.eigenvec", "many.bed", missing="pairwise")
+
+    assert "taken from the two call rates" in run(f"pca many.bed --pcs 2 --approx {OPTIONS} -o many").stderr
     assert (
         "two samples' call rates"
         in json.loads(Path("many.eigenvec.json").read_text())["provenance"]["methods"]
     )
     kinmul.verify("many.eigenvec", "many.bed", missing="pairwise")
+    shutil.copy("exact.eigenvec.json", "many.eigenvec.json")
+    with pytest.raises(kinmul.Corrupt, match="is no eigenvector"):
+        kinmul.verify("many.eigenvec", "many.bed", missing="pairwise")
 
 
 def test_verify_finds_a_component_that_is_left_out(here):

@@ -92,7 +92,10 @@ def test_an_answer_of_several_tiles_is_archived_reused_private_and_deleted(clust
 
 def test_several_coding_groups_give_the_same_bits(client):
     job = submit(
-        client, calls := np.tile(populations(7001, 1000, groups=13, missing=0.01), (15, 1)), workers=2
+        client,
+        calls := np.tile(populations(7001, 1000, groups=13, missing=0.01), (15, 1)),
+        workers=2,
+        approx=True,
     )
     assert_same_bits(job.result(), run(Pca(), calls))
     assert job.report()["plan"]["teams"] > 1
@@ -182,6 +185,20 @@ def test_a_job_survives_its_coordinator(cluster, client):
         cluster[job.report()["owner"]].kill()
     assert_same_bits(job.result(), run(Pca(), calls))
     assert job.report()["epoch"] == 2
+    cluster.revive()
+
+
+@pytest.mark.parametrize("owner_too", [False, True])
+def test_a_kept_matrix_outlives_a_keeper_and_two_leaders(cluster, client, owner_too):
+    """A new owner's leaders get live keepers, so they may need no stand-in."""
+    calls = populations(5200, 700, groups=5, missing=0.02, seed=next(SEEDS))
+    with midway(cluster, client, calls, pcs=4) as job:
+        report = job.report()
+        cluster[report["workers"][0]].freeze()
+        for name in (report["workers"][1], report["workers"][3], *[report["owner"]] * owner_too):
+            cluster[name].kill()
+    assert_same_bits(job.result(), run(Pca(components=4, keeps_matrix=True), calls))
+    assert job.report()["epoch"] == 2 if owner_too else job.report()["tiles"]["repeated"] == 1
     cluster.revive()
 
 

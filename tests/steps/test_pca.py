@@ -70,12 +70,12 @@ def test_the_declared_residual_is_the_true_one():
     assert np.allclose(answer.summary[1, 1:], residuals, atol=1e-6) and residuals.max() < 1e-5
 
 
-def assert_as_plink2(data, folder):
+def assert_as_plink2(data, folder, analysis=None):
     write(data, folder / "a.bed")
     subprocess.run(
         ["plink2", "--bfile", "a", "--pca", "10", "--threads", "2", "--out", "a"], cwd=folder, check=True
     )
-    answer = run(Pca(), data.calls)
+    answer = run(analysis or Pca(), data.calls)
     theirs = np.loadtxt(folder / "a.eigenvec", usecols=range(-10, 0))
     assert sine(answer.by_sample[:, 1:], theirs) < 1e-4
     assert np.allclose(answer.summary[0, 1:], np.loadtxt(folder / "a.eigenval"), rtol=1e-4)

@@ -106,6 +106,16 @@ def expected(left: Sketch, right: Sketch, terms: NDArray[np.int32]) -> list[int]
     return [int.from_bytes(total.tobytes(), "little", signed=True) for total in totals]
 
 
+def expected_of_wide(left: Sketch, right: Sketch, terms: NDArray[np.int64]) -> list[int]:
+    """As `expected`, for terms of up to 62 bits."""
+    lower = terms.astype(np.int32, order="C")
+    totals = expected(left, right, lower)
+    if np.array_equal(lower, terms):
+        return totals
+    uppers = expected(left, right, (terms - lower >> 32).astype(np.int32))
+    return [(upper << 32) + total for upper, total in zip(uppers, totals, strict=True)]
+
+
 def _expected_in_numpy(
     lefts: NDArray[np.integer], rights: NDArray[np.integer], terms: NDArray[np.int32], rows: int
 ) -> list[int]:

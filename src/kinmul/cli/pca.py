@@ -29,6 +29,11 @@ _TRAIN = typer.Option(
     help="The samples that define the components, as --keep lists them. The rest are projected."
 )
 _PASSES = typer.Option(help="Fail if it has not converged after so many passes over the genotypes.")
+_APPROX = typer.Option(
+    "--approx",
+    help="Estimate each pair's number of markers if over 5,000 samples train. It suits any size, but with "
+    "missing calls weak components may differ from plink2's exact ones.",
+)
 _ONTO = typer.Option(metavar="PREFIX", help="The prefix to which `kinmul pca` wrote.")
 
 Scheme = Annotated[Literal["polynomial", "uncoded"], typer.Option(help="Uncoded is the baseline.")]
@@ -41,6 +46,7 @@ def pca(
     pcs: Annotated[int, _PCS] = COMPONENTS,
     train: Annotated[Path | None, _TRAIN] = None,
     max_passes: Annotated[int, _PASSES] = PASSES,
+    approx: Annotated[bool, _APPROX] = False,
     reuse: options.Reuse = True,
     dry_run: options.DryRun = False,
     reading: Reading = options.READING,
@@ -59,6 +65,7 @@ def pca(
         pcs=pcs,
         train=train,
         max_passes=max_passes,
+        approx=approx,
         all_chromosomes=all_chromosomes,
     )
     _run(request, None if dry_run else out, json)

@@ -183,7 +183,9 @@ class _Stages:
             fitted = self._run_steps([], reducer="ancestry", train=numbers.to_text(rows))
         else:
             if components:
-                found = self._run_steps([], reducer="pca", pcs=components, train=numbers.to_text(rows))
+                found = self._run_steps(
+                    [], reducer="pca", pcs=components, train=numbers.to_text(rows), approx=True
+                )
                 scores, origin = np.nan_to_num(found.scores), found.outline.job
             self._record("pca" if components else "pcs", origin, len(scores), components=scores.shape[1])
             given = np.column_stack([np.isin(np.arange(len(scores)), rows), scores])

@@ -38,6 +38,7 @@ def pca(
     missing: Missing | None = None,
     all_chromosomes: bool = False,
     max_passes: int = PASSES,
+    approx: bool = False,
     scheme: Scheme = "polynomial",
     reuse: bool = True,
     **options: Unpack[ReadingOptions],
@@ -53,6 +54,8 @@ def pca(
             others are projected. By default everybody trains.
         all_chromosomes: Counts X, Y and MT too, which are otherwise left out.
         max_passes: The job fails if it has not converged after so many passes over the genotypes.
+        approx: With missing calls and over 5,000 training samples, takes each pair's number of markers from
+            the two call rates. That suits any size, but weak components may differ from plink2's exact ones.
         scheme: "uncoded" is the baseline without a code.
         reuse: False computes afresh although the same result is stored.
     """
@@ -66,6 +69,7 @@ def pca(
         pcs=pcs,
         train=train,
         max_passes=max_passes,
+        approx=approx,
         all_chromosomes=all_chromosomes,
     )
     return request.submit().result()
@@ -113,9 +117,16 @@ def request_pca(
     pcs: int,
     train: Training | None,
     max_passes: int,
+    approx: bool,
     all_chromosomes: bool,
 ) -> PreparedJob[Components]:
-    fields = {"reducer": "pca", "pcs": pcs, "max_passes": max_passes, "all_chromosomes": all_chromosomes}
+    fields = {
+        "reducer": "pca",
+        "pcs": pcs,
+        "max_passes": max_passes,
+        "approx": approx,
+        "all_chromosomes": all_chromosomes,
+    }
     validated(models.Submission, a="a", **fields)  # so that a mistake shows before the upload
     chosen = train if train is None or _is_mask(train) else listed_in(train)  # likewise
     stored = requests._store(

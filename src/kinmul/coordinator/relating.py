@@ -12,10 +12,10 @@ from kinmul.planning.plan import CohortFacts
 from kinmul.protocol import models
 
 _FOREIGN = {
-    "ancestry": OF_PRODUCTS | {"b", "pcs", "max_passes"},
-    "regression": OF_PRODUCTS | {"train", "max_passes"},
-    "pc-relate": {"method", "train", "max_passes"},
-    "pc-relate-grm": {"method", "train", "max_passes"},
+    "ancestry": OF_PRODUCTS | {"b", "pcs", "max_passes", "approx"},
+    "regression": OF_PRODUCTS | {"train", "max_passes", "approx"},
+    "pc-relate": {"method", "train", "max_passes", "approx"},
+    "pc-relate-grm": {"method", "train", "max_passes", "approx"},
 }
 
 

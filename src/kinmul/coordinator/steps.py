@@ -11,7 +11,7 @@ from kinmul.errors import Refused
 from kinmul.planning.plan import CohortFacts
 from kinmul.protocol import models, numbers
 
-_OF_PCA = {"pcs", "train", "max_passes"}
+_OF_PCA = {"pcs", "train", "max_passes", "approx"}
 OF_PRODUCTS = {"minimum", "method", "p", "q", "split_both", "basis", "prime_bits"}
 
 
@@ -49,7 +49,8 @@ def _pca(asked: models.Submission, a: CohortFacts, b: CohortFacts) -> pca.Pca:
     training = training_of(asked, a)
     components = asked.pcs or pca.COMPONENTS
     pca.require_components(components, int(training.sum()), a.markers)
-    return pca.Pca.of(components, training, asked.max_passes or pca.PASSES)
+    every_pair = a.missing > 0 and not asked.approx
+    return pca.Pca.of(components, training, asked.max_passes or pca.PASSES, every_pair=every_pair)
 
 
 def _projection(asked: models.Submission, b: CohortFacts) -> pca.Projection:

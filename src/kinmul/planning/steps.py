@@ -14,6 +14,7 @@ from kinmul.arithmetic.thin.share import PANEL
 from kinmul.arithmetic.thin.step import MOST_TERMS
 from kinmul.data.chunks import row_bytes
 from kinmul.errors import Refused
+from kinmul.planning import kept_matrix
 from kinmul.planning.census import Census
 from kinmul.planning.costs import Forecast
 from kinmul.planning.plan import Plan, Request
@@ -102,8 +103,11 @@ def plan_steps(request: Request, pool: Census) -> tuple[Plan, Forecast]:
         groups=groups,
     )
     dense_s = DENSE_S * columns * (cohort.samples + cohort.markers)
-    seconds = steps * (step_s(cut) + dense_s) + LEADERS * entries / (blocks * groups * SKETCHED_S)
-    all_cpu_s = steps * (cpu_s + LEADERS * dense_s)
+    seconds, all_cpu_s = steps * step_s(cut), steps * cpu_s
+    if kept_matrix.most_parts(request):
+        seconds, all_cpu_s = kept_matrix.cost(request, workers)
+    seconds += steps * dense_s + LEADERS * entries / (blocks * groups * SKETCHED_S)
+    all_cpu_s += steps * LEADERS * dense_s
     return plan, Forecast(
         seconds=seconds,
         cpu_s=all_cpu_s,

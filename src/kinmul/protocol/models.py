@@ -424,6 +424,10 @@ class Submission(RequestBody):
     pcs: int | None = Field(default=None, ge=1, le=MOST_COMPONENTS, description="For PCA; by default 10.")
     train: NumberList | None = None  # for PCA: the samples that define the components; by default all
     max_passes: int | None = Field(default=None, ge=1, le=10_000, description="For PCA; by default 500.")
+    # PCA with missing calls and over 5,000 training samples: its time and memory then grow with the samples,
+    # and not with their square. It is off since weak components may differ wholly from plink2's exact ones.
+    # Turn it on if only those with structure matter. See journal/pca-of-the-whole-matrix.md.
+    approx: bool = Field(default=False, description="For PCA: take a pair's markers from its call rates.")
     new_from: list[Index] | None = Field(
         default=None,
         min_length=1,

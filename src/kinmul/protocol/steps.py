@@ -4,6 +4,7 @@ Its owner asks a few *leaders*, on different machines, each to run the whole ana
 *holders* for their shares' products. Every message states all that is wanted, so any may be repeated.
 """
 
+import itertools
 from typing import NamedTuple
 
 import msgspec
@@ -20,6 +21,13 @@ ORPHAN_S = 30.0  # for which a leader goes on without an owner, so that the next
 class Crew(Message, frozen=True):
     holders: tuple[Address, ...]  # by coding group, and then by point and part
     reserve: tuple[Address, ...] = ()  # who stand in for holders that do not answer
+    twins: tuple[tuple[Address, ...], ...] = ()  # the two keepers of each part of a relationship matrix
+    # If it has twins: all who may keep a part, each with its machine, or on a lone machine with its own name.
+    machines: dict[str, str] = msgspec.field(default_factory=dict)
+
+    @property
+    def everybody(self) -> tuple[Address, ...]:
+        return (*self.holders, *self.reserve, *itertools.chain(*self.twins))
 
 
 class Lead(Message, frozen=True):
@@ -139,4 +147,50 @@ class Slice(Message, frozen=True, tag=True):
     columns: tuple[tuple[int, int], ...]
 
 
-Wish = Prepare | Ask | Fetch | MakeSketch | Slice
+class MatrixPart(Message, frozen=True):
+    """Some tiles of a relationship matrix."""
+
+    cohort: CohortFacts
+    samples: bytes  # as int32
+    tiles: tuple[tuple[int, int], ...]  # each is two bands of those samples
+    frequencies: bytes  # folded, as float32
+
+
+class Keep(Message, frozen=True, tag=True):
+    """Make this part unless you have it, and keep it."""
+
+    job: str
+    rank: float
+    part: MatrixPart
+    twin: Address | None = None  # who makes it too
+    half: int = 0  # with a twin, sum only the even tiles (0) or the odd ones (1)
+
+
+class SumPairs(Message, frozen=True, tag=True):
+    """Send the sum of the terms of each pair from these two bands of samples, at some markers, as int64."""
+
+    job: str
+    rank: float
+    cohort: CohortFacts
+    samples: tuple[bytes, bytes]
+    first_marker: int
+    frequencies: bytes
+
+    @property
+    def markers(self) -> range:
+        return range(self.first_marker, self.first_marker + len(self.frequencies) // 4)
+
+
+class AskKeeper(Message, frozen=True, tag=True):
+    """Multiply the part that has this checksum by four vectors of float32, and send the sums as int64."""
+
+    job: str
+    rank: float
+    leader: Address
+    step: int
+    part: bytes
+    vectors: bytes
+    scale: float
+
+
+Wish = Prepare | Ask | Fetch | MakeSketch | Slice | Keep | SumPairs | AskKeeper

@@ -64,6 +64,18 @@ def choose_roles(plan: Plan, workers: Sequence[WorkerView]) -> Roles:
     return Roles(leaders, holders, free[:RESERVE], _helpers(raw, helping))
 
 
+def choose_twins(
+    parts: int, workers: Sequence[WorkerView], topology: Topology
+) -> list[tuple[WorkerView, WorkerView]]:
+    """The two keepers of each part of a relationship matrix: on different machines, if there are any."""
+    queue, twins = list(workers), []
+    for _ in range(parts):
+        first = queue[0]
+        twins.append((first, next((each for each in queue if topology.spans_two([first, each])), first)))
+        queue.sort(key=lambda each: any(each is twin for twin in twins[-1]))
+    return twins
+
+
 def _helpers(holders: Sequence[WorkerView], workers: Sequence[WorkerView]) -> list[list[WorkerView]]:
     """No two of a slot's helpers share a machine, or that of its holder, unless there is only one."""
     machines = {each.machine for each in (*workers, *holders)}

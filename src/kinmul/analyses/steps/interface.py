@@ -23,10 +23,23 @@ DIGITS = 16  # of base 4, in a float32
 
 
 @dataclass(frozen=True)
+class MatrixStep:
+    """Multiplies by the relationship matrix of these samples, which the pool computes once and keeps.
+
+    Its sums are (1, vectors, samples), in units of 1 / `scale`.
+    """
+
+    samples: NDArray[np.intp]  # in order
+    frequencies: Vectors  # folded
+    vectors: Vectors
+    scale: float
+
+
+@dataclass(frozen=True)
 class Begin:
     """Has a step multiplied while the analysis goes on. A later `Collect` gets its product."""
 
-    step: Step
+    step: Step | MatrixStep
 
 
 class Collect:
@@ -42,7 +55,7 @@ class Read:
     works: Sequence[Callable[[NDArray[np.uint8]], None]]
 
 
-Order: TypeAlias = Step | Begin | Collect | Read
+Order: TypeAlias = Step | MatrixStep | Begin | Collect | Read
 Steps: TypeAlias = Generator[Order, Sums, T]
 NOTHING: Sums = np.zeros((0, 0, 0), np.int64)  # what `Begin` and `Read` are sent
 
@@ -127,6 +140,10 @@ class Analysis(Reducer, frozen=True):
 
     def bytes_for_missing_calls(self, samples: int, markers: int) -> int:
         """The memory that it takes beside `working_bytes` if the cohort has any."""
+        return 0
+
+    def matrix_size(self, samples: int) -> int:
+        """The samples of its `MatrixStep`s, at most, or 0 if it takes none."""
         return 0
 
     def expected_answer_bytes(self, samples: int, markers: int) -> int:

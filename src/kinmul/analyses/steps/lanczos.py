@@ -15,7 +15,7 @@ from dataclasses import dataclass
 import numpy as np
 from blake3 import blake3
 
-from kinmul.analyses.steps.interface import Begin, Collect, Order, Steps
+from kinmul.analyses.steps.interface import Begin, Collect, MatrixStep, Order, Steps
 from kinmul.arithmetic.thin import dense
 from kinmul.arithmetic.thin.dense import Matrix, Vectors
 from kinmul.arithmetic.thin.step import Step
@@ -266,7 +266,7 @@ class _Lanes:
             yield Collect()
 
     def _begin(self, lane: Steps[Vectors], step: Order) -> Steps[None]:
-        assert isinstance(step, Step)
+        assert isinstance(step, Step | MatrixStep)
         self._waiting.append(lane)
         yield Begin(step)
 

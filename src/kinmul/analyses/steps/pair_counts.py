@@ -1,29 +1,57 @@
-"""What missing calls add to a relationship matrix, beyond the part of it that is a product.
+"""Sums over each pair of samples, which missing calls make necessary.
 
 plink2 divides each entry of Z·Zᵀ by the number of markers at which both samples have a call. Dividing by the
-markers and both call rates is nearly the same, and is a product. The difference is not, so each leader works
-it out for every pair, in a time that grows with the square of the samples.
+markers and both call rates is nearly the same, and is a product. The difference is not, so it takes a time
+that grows with the square of the samples. For a few, each leader works it out. For more, the pool computes
+the whole matrix.
 """
 
 import itertools
-from functools import partial
+from functools import lru_cache, partial
 
 import numpy as np
 from numpy.typing import NDArray
 
-from kinmul.analyses.steps.interface import Read, Steps
+from kinmul.analyses.steps.interface import Genotypes, Read, Steps
+from kinmul.analyses.steps.standardised import Standardised
 from kinmul.arithmetic import kernel
 from kinmul.arithmetic.coding.encode import raw_product
 from kinmul.arithmetic.kernel.operand import CALLED, Packed
 from kinmul.arithmetic.thin.dense import Matrix, Vectors
 
-MOST_SAMPLES = 5_000  # beyond which plink2 itself suggests `approx`, which counts no pairs either
+MOST_SAMPLES = 5_000  # that a leader counts itself: 10 core-seconds at 60,000 markers
 _UNITS = 2.0**23  # in a term of 1, as in a relationship matrix
-_TILE, _SLAB = 512, 1 << 16  # samples and markers at a time
+_TILE, SLAB = 512, 1 << 16  # samples and markers at a time
 
 
 def working_bytes(samples: int, markers: int) -> int:
-    return 8 * samples**2 + min(markers, _SLAB) * (samples // 4 + 400)
+    return 8 * samples**2 + min(markers, SLAB) * (samples // 4 + 400)
+
+
+@lru_cache(2)
+def terms_of(frequencies: bytes) -> NDArray[np.int64]:
+    """(markers, 3, 3): what each pair of genotypes adds. The frequencies are folded, as float32."""
+    folded = np.frombuffer(frequencies, "<f4")
+    return _terms(Standardised(Genotypes(0, len(folded), has_missing=True), folded).values())
+
+
+def sums(
+    left: Packed, right: Packed, terms: NDArray[np.int64], stop: kernel.Stop | None = None
+) -> NDArray[np.int64]:
+    return kernel.sum_terms([left], [[right]], [terms], stop)
+
+
+def counts(left: Packed, right: Packed, markers: int, stop: kernel.Stop | None = None) -> NDArray[np.int32]:
+    return raw_product([left], [right], (CALLED, CALLED), markers, stop)
+
+
+def relationships(summed: NDArray[np.int64], counted: NDArray[np.int64]) -> Matrix:
+    """A pair that shares no marker is taken to be unrelated."""
+    return np.asarray(summed / (np.maximum(counted, 1) * _UNITS))
+
+
+def _terms(values: Matrix) -> NDArray[np.int64]:
+    return np.asarray(np.rint(values[:, :, None] * values[:, None] * _UNITS), np.int64)
 
 
 def correction(samples: NDArray[np.intp], values: Matrix, rates: Matrix) -> Steps[Vectors]:
@@ -31,23 +59,22 @@ def correction(samples: NDArray[np.intp], values: Matrix, rates: Matrix) -> Step
 
     A pair that shares no marker is taken to be unrelated.
     """
-    sums, counts = (np.zeros((len(samples), len(samples)), np.float32) for _ in range(2))
+    summed, counted = (np.zeros((len(samples), len(samples)), np.float32) for _ in range(2))
     bands = [slice(top, top + _TILE) for top in range(0, len(samples), _TILE)]
     tiles = list(itertools.combinations_with_replacement(bands, 2))
 
     def add(terms: NDArray[np.int64], tile: tuple[slice, slice], packed: Packed) -> None:
-        left, right = ([packed[band]] for band in tile)
-        sums[tile] += kernel.sum_terms(left, [right], [terms])
-        counts[tile] += raw_product(left, right, (CALLED, CALLED), len(terms))
+        left, right = (packed[band] for band in tile)
+        summed[tile] += sums(left, right, terms)
+        counted[tile] += counts(left, right, len(terms))
 
-    for first in range(0, len(values), _SLAB):
-        some = values[first : first + _SLAB]
-        terms = np.rint(some[:, :, None] * some[:, None] * _UNITS).astype(np.int64)
-        yield Read(samples, range(first, first + len(some)), [partial(add, terms, tile) for tile in tiles])
+    for first in range(0, len(values), SLAB):
+        terms = _terms(values[first : first + SLAB])
+        yield Read(samples, range(first, first + len(terms)), [partial(add, terms, tile) for tile in tiles])
     for rows, columns in tiles:
         predicted = len(values) * (rates[rows, None] * rates[columns])
-        sums[rows, columns] *= (
-            1 / np.maximum(counts[rows, columns], 1, dtype=float) - 1 / predicted
+        summed[rows, columns] *= (
+            1 / np.maximum(counted[rows, columns], 1, dtype=float) - 1 / predicted
         ) / _UNITS
-        sums[columns, rows] = sums[rows, columns].T
-    return sums
+        summed[columns, rows] = summed[rows, columns].T
+    return summed

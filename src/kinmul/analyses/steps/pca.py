@@ -1,21 +1,23 @@
 """Principal components, and the projection of other samples onto them.
 
 The components are the eigenvectors of plink2's relationship matrix of the training samples: Z·Zᵀ, divided by
-the number of markers at which both samples have a call. Beyond `pair_counts.MOST_SAMPLES` training samples,
-that number is taken to be the markers times both call rates, except for a sample with itself.
+the number of markers at which both samples have a call. With missing calls and over
+`pair_counts.MOST_SAMPLES` training samples, the pool computes and keeps that whole matrix. If the user asks
+for an approximation, a pair's number is instead taken to be the markers times both call rates.
 
 A sample's projection is the mean, over its calls, of its standardised genotype times the marker's loading.
 """
 
 import math
 from dataclasses import dataclass
+from functools import cached_property
 from typing import Self
 
 import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.analyses.steps import lanczos, pair_counts, standardised
-from kinmul.analyses.steps.interface import Analysis, Answer, Genotypes, NoAnswer, Steps
+from kinmul.analyses.steps.interface import Analysis, Answer, Genotypes, MatrixStep, NoAnswer, Steps
 from kinmul.analyses.steps.standardised import Standardised
 from kinmul.arithmetic.thin import dense
 from kinmul.arithmetic.thin.dense import Matrix, Vectors
@@ -98,6 +100,7 @@ class Pca(Analysis, frozen=True, tag="pca"):
     training: bytes | None = None  # a bit for each sample, from the lowest of each byte. None is everybody
     most_passes: int = PASSES
     version: int = 1  # of its arithmetic. The first plans name none
+    keeps_matrix: bool = False  # it multiplies by the whole relationship matrix, which the pool keeps
 
     needs_autosomes = True
     summary_rows = 2
@@ -105,9 +108,15 @@ class Pca(Analysis, frozen=True, tag="pca"):
     quantity = "Principal components"
 
     @classmethod
-    def of(cls, components: int, training: NDArray[np.bool_], most_passes: int) -> Self:
+    def of(
+        cls, components: int, training: NDArray[np.bool_], most_passes: int, *, every_pair: bool = False
+    ) -> Self:
+        """With `every_pair`, each pair's markers are counted however many samples train."""
+        keeps = every_pair and int(training.sum()) > pair_counts.MOST_SAMPLES
         bits = None if training.all() else np.packbits(training, bitorder="little").tobytes()
-        return cls(components=components, training=bits, most_passes=most_passes, version=VERSION)
+        return cls(
+            components=components, training=bits, most_passes=most_passes, version=VERSION, keeps_matrix=keeps
+        )
 
     @property
     def answer_columns(self) -> int:
@@ -120,11 +129,15 @@ class Pca(Analysis, frozen=True, tag="pca"):
 
     def counts_pairs(self, samples: int) -> bool:
         """Whether each pair is divided by its own number of markers, in a cohort of this size."""
-        return self.version > 1 and self._training_count(samples) <= pair_counts.MOST_SAMPLES
+        is_small = self._training_count(samples) <= pair_counts.MOST_SAMPLES
+        return self.keeps_matrix or (self.version > 1 and is_small)
+
+    def matrix_size(self, samples: int) -> int:
+        return self.keeps_matrix * self._training_count(samples)
 
     def planes(self, over: Over, *, has_missing: bool) -> tuple[Plane, ...]:
         once: tuple[Plane, ...] = ("heterozygous",) if has_missing and over == "markers" else ()
-        return standardised.planes_of(has_missing) + once
+        return standardised.planes_of(has_missing) + once * (not self.keeps_matrix)
 
     def steps(self, genotypes: Genotypes, numbers: Vectors | None) -> Steps[Answer]:
         rates = yield from standardised.call_rates(genotypes)
@@ -133,13 +146,14 @@ class Pca(Analysis, frozen=True, tag="pca"):
             raise NoAnswer(f"only {count:,} training samples have calls; ask for fewer components than that")
         frequencies = yield from standardised.frequencies(genotypes, trains)
         z = Standardised(genotypes, frequencies)
-        matrix = _Relationships(genotypes, z, trains, rates)
-        yield from matrix.correct(every_pair=self.counts_pairs(genotypes.samples))
+        matrix = (_KeptRelationships if self.keeps_matrix else _Relationships)(genotypes, z, trains, rates)
+        if not self.keeps_matrix:
+            yield from matrix.correct(every_pair=self.counts_pairs(genotypes.samples))
         found = yield from self._find(matrix, trains, rates)
         scores, values, passes = found.scores, found.pairs.values, found.pairs.passes
         is_exact = self.counts_pairs(genotypes.samples) or not genotypes.has_missing
         doubt = max(found.residuals.max(), found.leaning * is_exact)  # or the call rates err by far more
-        if self.version > 1 and found.pairs.converged and doubt > DOUBTFUL:
+        if self.version > 1 and found.pairs.converged and doubt > DOUBTFUL and not self.keeps_matrix:
             matrix.z = Standardised(genotypes, frequencies, fine=True)
             found = yield from self._find(matrix, trains, rates)
             scores = yield from _projected(z, found.loadings, rates)  # as `Projection` will place them
@@ -159,7 +173,7 @@ class Pca(Analysis, frozen=True, tag="pca"):
         values, vectors = pairs.values[:, None], _turned_upward(pairs.vectors)
         loadings = np.asarray((yield from matrix.by_marker(vectors)) / values, np.float32)
         scores = yield from _projected(matrix.z, loadings, rates)
-        errors = np.asarray(scores[:, trains] + matrix.beside_projection(vectors, values), np.float32)
+        errors = np.asarray((yield from matrix.residuals(vectors, values, scores[:, trains])), np.float32)
         return _Found(pairs, vectors, loadings, scores, np.sqrt(dense.inner(errors, errors).diagonal()))
 
     def _require_small_residuals(self, found: "_Found") -> None:
@@ -189,6 +203,8 @@ class Pca(Analysis, frozen=True, tag="pca"):
         return max(searching, 40 * self.answer_columns * (samples + markers))
 
     def bytes_for_missing_calls(self, samples: int, markers: int) -> int:
+        if self.keeps_matrix:
+            return 1000 * self._training_count(samples)  # for the requests to its keepers, and their replies
         return self.counts_pairs(samples) * pair_counts.working_bytes(self._training_count(samples), markers)
 
     def describe_missing_calls_of(self, samples: int) -> str:
@@ -200,6 +216,13 @@ class Pca(Analysis, frozen=True, tag="pca"):
                 else "times the two samples' call rates."
             )
         )
+
+    def describe_steps(self, error_bound_log2: int) -> str:
+        kept = (
+            "The search multiplied the relationship matrix itself, in single precision, and two machines "
+            "agreed on each of those products. Frequencies, loadings and projections took further steps. "
+        )
+        return kept * self.keeps_matrix + super().describe_steps(error_bound_log2)
 
     def describe_reduction(self) -> str:
         others = " Samples outside the training set were projected onto them." * (self.training is not None)
@@ -278,11 +301,34 @@ class _Relationships:
             images[nth] = row if by_pair is None else row + by_pair[nth]
         return images
 
-    def beside_projection(self, vectors: Vectors, values: Matrix) -> Matrix:
-        """What the training samples' projections lack to be the relative residuals (K·u − λ·u) / λ."""
+    def residuals(self, vectors: Vectors, values: Matrix, projections: Matrix) -> Steps[Matrix]:
+        """(K·u − λ·u) / λ. It takes no step, since the training samples' projections have most of it."""
+        yield from ()
+        return projections + self._beside_projection(vectors, values)
+
+    def _beside_projection(self, vectors: Vectors, values: Matrix) -> Matrix:
         if self._by_pair is not None:
             return np.asarray(dense.inner(self._by_pair, vectors).T / values - vectors)
         return np.asarray(((0 if self._diagonal is None else self._diagonal) / values - 1) * vectors)
+
+
+class _KeptRelationships(_Relationships):
+    """The same matrix with every pair's markers counted, as the pool keeps it."""
+
+    @cached_property
+    def _scale(self) -> float:
+        """No entry exceeds the largest term, so no sum for a unit vector exceeds that times √samples."""
+        return 2.0**62 / (max(1, float(np.square(self.z.values()).max())) * math.sqrt(len(self._rows)))
+
+    def times(self, vectors: Vectors) -> Steps[Vectors]:
+        return np.asarray((yield from self._images(vectors)), np.float32)
+
+    def residuals(self, vectors: Vectors, values: Matrix, projections: Matrix) -> Steps[Matrix]:
+        return np.asarray((yield from self._images(vectors)) / values - vectors)
+
+    def _images(self, vectors: Vectors) -> Steps[Matrix]:
+        [sums] = yield MatrixStep(self._rows, self.z.frequencies, vectors, self._scale)
+        return np.asarray(sums / self._scale)
 
 
 def _projected(z: Standardised, loadings: Vectors, rates: Matrix) -> Steps[Matrix]:

@@ -56,7 +56,7 @@ def call_rates(genotypes: Genotypes) -> Steps[Matrix]:
 class Standardised:
     def __init__(self, genotypes: Genotypes, frequencies: Vectors, *, fine: bool = False) -> None:
         """The frequencies are `folded`. If it is `fine`, what rounding leaves is always multiplied too."""
-        self._fine = fine
+        self.frequencies, self._fine = frequencies, fine
         self._genotypes, self._planes = genotypes, planes_of(genotypes.has_missing)
         self._means = 2 * unfolded(frequencies)
         self._parts_of_means = 2 * np.stack([frequencies, np.signbit(frequencies)], dtype=np.float32)

@@ -21,6 +21,7 @@ from kinmul.client.export.eigenvec import Loadings
 from kinmul.client.tiles.stored import StoredResult
 from kinmul.data.cohorts.source import Source
 from kinmul.errors import Corrupt, Refused
+from kinmul.planning.plan import CohortFacts
 from kinmul.protocol import models, numbers
 
 if TYPE_CHECKING:
@@ -138,7 +139,10 @@ class Components(Scores):
         """One coordinator has turned the request into the plan."""
         trains = np.full(self.shape[0], asked.train is None)
         trains[numbers.from_text(asked.train, len(trains)) if asked.train else []] = True
-        wanted = Pca.of(asked.pcs or COMPONENTS, trains, asked.max_passes or PASSES)
+        every_pair = (
+            msgspec.convert(self.provenance["plan"]["a"], CohortFacts).missing > 0 and not asked.approx
+        )
+        wanted = Pca.of(asked.pcs or COMPONENTS, trains, asked.max_passes or PASSES, every_pair=every_pair)
         planned = msgspec.convert(self.provenance["plan"]["reducer"], Pca)
         if planned != msgspec.structs.replace(wanted, version=planned.version):
             raise Corrupt(

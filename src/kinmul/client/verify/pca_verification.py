@@ -2,7 +2,9 @@
 
 import base64
 import contextlib
+import itertools
 import json
+import tempfile
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
 from functools import partial
@@ -25,7 +27,8 @@ T = TypeVar("T")
 
 TOLERANCE = 1e-4  # of a column's length, or of an eigenvalue
 _ROUNDING = 1e-6  # of a unit vector. Version 1 declared so much of the first eigenvalue
-_PAIRS_COUNTED = 5_000  # training samples, up to which later versions count each pair's markers
+_PAIRS_COUNTED = 5_000  # training samples, up to which later versions always count each pair's markers
+_BAND = 4096  # samples
 _SWEEPS = 5 + 2 * recheck_pca.SEARCH_PASSES
 
 
@@ -40,6 +43,7 @@ class Saved:
     trains: NDArray[np.bool_]
     recorded: dict[str, Any]  # the provenance of its cohort, if it has any
     version: int | None  # of the analysis, if its provenance is there
+    kept_matrix: bool  # so it has counted each pair's markers, however many samples trained
 
 
 def read(path: Path, source: Source, onto: Path | None, reading: Reading) -> tuple[Saved, Source]:
@@ -51,13 +55,14 @@ def read(path: Path, source: Source, onto: Path | None, reading: Reading) -> tup
         raise Refused("bad-input", f"{path} has no loadings beside it; for a projection, give --onto PREFIX")
     held, source = eigenvec.read_loadings(onto or path).match(source, reading)
     (frequencies, loadings), trains, recorded = eigenvec.numbers_in(held), np.ones(len(scores), bool), {}
-    version = None
+    version, kept = None, True
     try:
         values = None if onto else np.loadtxt(eigenvec.named(path, "eigenval"), ndmin=1)
         if sidecar(path).exists():
             provenance = json.loads(sidecar(path).read_text())["provenance"]
             recorded, bits = dict(provenance["inputs"][0]), provenance["plan"]["reducer"].get("training")
             version = int(provenance["plan"]["reducer"].get("version", 1))
+            kept = bool(provenance["plan"]["reducer"].get("keeps_matrix"))
             if bits:
                 packed = np.frombuffer(base64.b64decode(bits), np.uint8)
                 trains = np.unpackbits(packed, count=len(scores), bitorder="little") > 0
@@ -67,7 +72,7 @@ def read(path: Path, source: Source, onto: Path | None, reading: Reading) -> tup
         raise Corrupt(f"{path} has other components than its eigenvalues or its loadings; fetch it again")
     families = [each[0] for each in ids] if "FID" in headings else None
     samples = [each[-1] for each in ids]
-    saved = Saved(samples, families, scores, frequencies, loadings, values, trains, recorded, version)
+    saved = Saved(samples, families, scores, frequencies, loadings, values, trains, recorded, version, kept)
     return saved, source
 
 
@@ -126,13 +131,39 @@ def _correction(
 ) -> Callable[[Floats], Floats]:
     """The product with what the training samples' matrix has beyond Z·Zᵀ over the markers and call rates."""
     trains = saved.trains & (calls > 0)
-    if saved.version != 1 and saved.trains.sum() <= _PAIRS_COUNTED and (calls[trains] < source.markers).any():
+    is_counted = saved.version != 1 and (saved.kept_matrix or saved.trains.sum() <= _PAIRS_COUNTED)
+    if is_counted and (calls[trains] < source.markers).any():
         packed = np.concatenate([source.packed(*span)[trains[slice(*span)]] for span in source.spans()])
-        return partial(np.matmul, recheck_pca.pairs_shortfall(packed, saved.frequencies))
+        return _by_pairs(packed, saved.frequencies)
     squares = np.concatenate(list(cohort.each(lambda _, codes: np.square(cohort.z(codes)).sum(axis=1))))
     return partial(
         np.multiply, (squares[trains] / calls[trains] * (1 - source.markers / calls[trains]))[:, None]
     )
+
+
+def _by_pairs(packed: NDArray[np.uint8], frequencies: Floats) -> Callable[[Floats], Floats]:
+    """The product with every pair's shortfall. Those take four bytes a pair, so they lie in a file."""
+    bands = [slice(top, top + _BAND) for top in range(0, len(packed), _BAND)]
+    tiles, sizes = list(itertools.combinations_with_replacement(bands, 2)), []
+    with tempfile.TemporaryFile() as file:
+        for rows, columns in tiles:
+            own = [packed[rows]] if rows == columns else [packed[rows], packed[columns]]
+            sizes.append(
+                file.write(recheck_pca.pairs_shortfall(own, frequencies).astype(np.float32).data) // 4
+            )
+        file.flush()
+        stored = np.split(np.memmap(file, np.float32, "r"), np.cumsum(sizes)[:-1])
+
+    def times(vectors: Floats) -> Floats:
+        images = np.zeros_like(vectors)
+        for (rows, columns), entries in zip(tiles, stored, strict=True):
+            tile = entries.astype(np.float64).reshape(len(images[rows]), -1)
+            images[rows] += tile @ vectors[columns]
+            if rows != columns:
+                images[columns] += tile.T @ vectors[rows]
+        return images
+
+    return times
 
 
 def _near(found: Floats, expected: Floats, rounding: Floats | float = _ROUNDING) -> bool:

@@ -3,7 +3,7 @@
 It shares no code with the product or with the workers' check, and nothing here is rounded to integers.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -37,20 +37,23 @@ def standardised(codes: NDArray[np.uint8], frequencies: Floats) -> Floats:
     return z
 
 
-def pairs_shortfall(packed: NDArray[np.uint8], frequencies: Floats) -> Floats:
-    """What each pair of these samples gains if its sum is divided by its own number of markers.
+def pairs_shortfall(bands: Sequence[NDArray[np.uint8]], frequencies: Floats) -> Floats:
+    """What each pair gains if its sum is divided by its own number of markers.
 
-    That is instead of by all markers times both call rates.
+    That is instead of by all markers times both call rates. The pairs are those within one band of packed
+    rows, or between two.
     """
-    sums, shared = np.zeros((len(packed), len(packed))), np.zeros((len(packed), len(packed)), np.float32)
+    shape, own = (len(bands[0]), len(bands[-1])), [np.zeros(len(band)) for band in bands]
+    sums, shared = np.zeros(shape), np.zeros(shape, np.float32)
     for first in range(0, len(frequencies), _SLAB):
         some = frequencies[first : first + _SLAB]
-        codes = codes_of(packed[:, first // 4 : (first + _SLAB) // 4], len(some))
-        z, called = standardised(codes, some), (codes != _NO_CALL).astype(np.float32)
-        sums += z @ z.T
-        shared += called @ called.T
-    own = shared.diagonal().astype(np.float64)
-    return np.asarray(sums / np.maximum(shared, 1) - sums / np.outer(own, own / len(frequencies)))
+        codes = [codes_of(band[:, first // 4 : (first + _SLAB) // 4], len(some)) for band in bands]
+        z = [standardised(each, some) for each in codes]
+        called = [(each != _NO_CALL).astype(np.float32) for each in codes]
+        sums += z[0] @ z[-1].T
+        shared += called[0] @ called[-1].T
+        own = [count + each.sum(axis=1) for count, each in zip(own, called, strict=True)]
+    return np.asarray(sums / np.maximum(shared, 1) - sums / np.outer(own[0], own[-1] / len(frequencies)))
 
 
 def largest_beside(known: Floats, multiply: Callable[[Floats], Floats]) -> float:

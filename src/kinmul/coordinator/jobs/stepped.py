@@ -5,21 +5,25 @@ No step passes through here. So a new owner only asks again, and finds the leade
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import time
 from collections.abc import Awaitable, Callable
 
 import msgspec
+from msgspec.structs import replace
 
 from kinmul.engine.client import Engine
 from kinmul.errors import KinmulError, Unavailable
 from kinmul.ledger import Ledger
 from kinmul.ledger.records.ownership import Claim, Fenced, JobProgress
+from kinmul.planning import kept_matrix
+from kinmul.planning.pool import WorkerView
 from kinmul.planning.steps import LEADERS
 from kinmul.pool.sessions import Pool, WorkerSession
 from kinmul.protocol.steps import LEAST_PROTOCOL, Crew, Dismiss, Lead, Led, Span
 from kinmul.protocol.tasks import Address
-from kinmul.scheduling.steps import RESERVE, Leaders, choose_roles, crew_order
+from kinmul.scheduling.steps import RESERVE, Leaders, choose_roles, choose_twins, crew_order
 
 log = logging.getLogger(__name__)
 
@@ -92,7 +96,8 @@ class SteppedJob:
     def _call(self, count: int) -> None:
         plan, pool = self.claim.plan, self._pool
         # A cohort has the same workers each time, so that their caches are warm and a new owner finds them.
-        usual = [each.name for each in pool.homes.of(plan.a.digest, 3 * (plan.slots + LEADERS + RESERVE))]
+        wanted = 3 * (plan.slots + LEADERS + RESERVE) + 2 * kept_matrix.most_parts(plan)
+        usual = [each.name for each in pool.homes.of(plan.a.digest, wanted)]
         views = pool.views(dict.fromkeys([*usual, *pool.sample()]), self.claim.rank)
         workers = crew_order(
             [each for each in views if pool.sessions[each.name].member.protocol >= LEAST_PROTOCOL]
@@ -102,8 +107,13 @@ class SteppedJob:
         addresses = {each.name: each for each in pool.homes.pool}
         if self._crew is None:
             roles = choose_roles(plan, workers)
-            parts = (tuple(addresses[each.name] for each in part) for part in (roles.holders, roles.reserve))
-            self._crew, workers = Crew(*parts), roles.leaders + workers
+            lists = (tuple(addresses[each.name] for each in part) for part in (roles.holders, roles.reserve))
+            leading = {each.machine for each in roles.leaders}
+            others_first = sorted(workers, key=lambda each: each.machine in leading)
+            self._crew, workers = (
+                self._with_keepers(Crew(next(lists), next(lists)), others_first, addresses),
+                roles.leaders + workers,
+            )
             count = max(count, len(roles.leaders))
             for seat, helpers in enumerate(roles.helpers):
                 self._helpers[seat] = tuple(addresses[each.name] for each in helpers)
@@ -113,6 +123,19 @@ class SteppedJob:
         for name in self._leaders.call(workers, count, self._is_live, time.monotonic()):
             self._polls[name] = self._group.create_task(self._poll(name, self._crew))
 
+    def _with_keepers(self, crew: Crew, workers: list[WorkerView], addresses: dict[str, Address]) -> Crew:
+        if not (parts := kept_matrix.parts(self.claim.plan, workers)):
+            return crew
+        topology = self._pool.topology
+        twins = (
+            tuple(addresses[each.name] for each in pair) for pair in choose_twins(parts, workers, topology)
+        )
+        crew = replace(crew, twins=tuple(twins))
+        names = {each.name for each in crew.everybody}
+        return replace(
+            crew, machines={each.name: topology.domain(each) for each in workers if each.name in names}
+        )
+
     async def _poll(self, name: str, crew: Crew) -> None:
         claim, leader = self.claim, self._leaders.called[name]
         done = set(claim.done)
@@ -120,8 +143,9 @@ class SteppedJob:
         while (
             leader.verdict is None and not leader.said.trouble and (session := self._pool.sessions.get(name))
         ):
-            now = Crew(*(tuple(map(self._current, each)) for each in (crew.holders, crew.reserve)))
-            absent = tuple({each.name for each in now.holders + now.reserve if not self._is_live(each.name)})
+            lists = (tuple(map(self._current, each)) for each in (crew.holders, crew.reserve, *crew.twins))
+            now = Crew(next(lists), next(lists), tuple(lists), crew.machines)
+            absent = tuple({each.name for each in now.everybody if not self._is_live(each.name)})
             helpers = self._helpers.get(leader.seat, ())
             asked = Lead(
                 claim.job_id, claim.epoch, claim.plan, claim.rank, now, tiles, HOLD_S, absent, helpers
@@ -208,7 +232,8 @@ class SteppedJob:
         )
         if leaders.disputed and all(leaders.called[name].verdict for name in able):
             waiting_for = "a worker on a third machine, to settle which of two answers is right"
-        holders = [each.name for each in self._crew.holders] if self._crew else []
+        crew = self._crew or Crew(())
+        holders = [each.name for each in itertools.chain(crew.holders, *crew.twins)]
         return JobProgress(
             workers=list(dict.fromkeys([*leaders.called, *holders])),
             waiting_for=None if leaders.segments is not None else waiting_for or None,
@@ -228,7 +253,7 @@ class SteppedJob:
             job = await self._ledger.jobs.get(None, self.claim.job_id)
             if job and (job.repairing or (job.state == "running" and not job.computed)):
                 return
-            names = {*self._leaders.called, *(each.name for each in (self._crew or Crew(())).holders)}
+            names = {*self._leaders.called, *(each.name for each in (self._crew or Crew(())).everybody)}
             actors = [session.member.actor for name in names if (session := self._pool.sessions.get(name))]
             message = msgspec.msgpack.encode(Dismiss(self.claim.job_id))
             await asyncio.gather(

@@ -58,7 +58,7 @@ class Workers:
     trouble: str = ""  # the latest
 
     def __post_init__(self) -> None:
-        self.addresses = {each.name: each for each in (*self.crew.holders, *self.crew.reserve, self.own)}
+        self.addresses = {each.name: each for each in (*self.crew.everybody, self.own)}
 
     def is_usable(self, name: str) -> bool:
         rested = name not in self.rests_until or self.rests_until[name] <= time.monotonic()

@@ -6,7 +6,8 @@ each product is computed once and kept for the others.
 
 import asyncio
 import time
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine, Hashable
+from functools import partial
 from typing import TypeVar
 
 import numpy as np
@@ -14,18 +15,30 @@ from msgspec.structs import replace
 
 from kinmul.arithmetic.thin import wire
 from kinmul.arithmetic.thin.share import Share
+from kinmul.arithmetic.thin.symmetric import Part
 from kinmul.errors import Unavailable
-from kinmul.protocol.steps import Ask, Fetch, MakeSketch, Prepare, ShareName, Slice, Wish
+from kinmul.protocol.steps import (
+    Ask,
+    AskKeeper,
+    Fetch,
+    Keep,
+    MakeSketch,
+    Prepare,
+    ShareName,
+    Slice,
+    SumPairs,
+    Wish,
+)
 from kinmul.worker.inputs.cache import Recent
 from kinmul.worker.resources.turns import Effort
 from kinmul.worker.steps import reading, shares, sketching
-from kinmul.worker.steps.links import Links, Reply
+from kinmul.worker.steps.links import Links, Reply, checksum_of
+from kinmul.worker.steps.matrix import making as matrix
 from kinmul.worker.steps.shares import ShareMemory
 from kinmul.worker.steps.spreading import Pieces
 from kinmul.worker.tasks.context import Equipment
 
 T = TypeVar("T")
-Product = tuple[ShareName, tuple[bytes, ...]]  # with the pieces of its thin matrix
 
 KEPT_BYTES = 48 << 20  # of a job's latest replies
 FAR_BEHIND = 100  # steps, which is about as many replies as are kept
@@ -39,8 +52,9 @@ class Holder:
         self.used_at, self.users, self.pieces = time.monotonic(), 0, Pieces(links)
         self._equipment, self._memory, self._links = equipment, memory, links
         self._shares: dict[ShareName, asyncio.Task[list[Share]]] = {}
-        self._computing: dict[Product, asyncio.Task[Reply]] = {}
-        self._replies: Recent[Product, Reply] = Recent(KEPT_BYTES)
+        self._parts: dict[bytes, asyncio.Task[tuple[Part, Reply]]] = {}  # by their checksums
+        self._computing: dict[Hashable, asyncio.Task[Reply]] = {}
+        self._replies: Recent[Hashable, Reply] = Recent(KEPT_BYTES)
         self._steps: dict[str, tuple[int, float]] = {}  # that each leader last asked for, and when
         self._tasks: set[asyncio.Task[object]] = set()
         self._has_ended = False
@@ -48,7 +62,7 @@ class Holder:
     def drop(self) -> None:
         for task in self._tasks:
             task.cancel()
-        self._shares, self._has_ended = {}, True
+        self._shares, self._parts, self._has_ended = {}, {}, True
 
     async def grant(self, wish: Wish) -> Reply:
         self.users += 1
@@ -70,8 +84,30 @@ class Holder:
                     effort = Effort(wish.rank)
                     part = await _outcome(self._start(sketching.part(self._equipment, wish, effort)))
                     return Reply.of(part, effort.cpu_s)
+                case _:
+                    return await self._grant_as_keeper(wish)
         finally:
             self.used_at, self.users = time.monotonic(), self.users - 1
+
+    async def _grant_as_keeper(self, wish: Keep | SumPairs | AskKeeper) -> Reply:
+        self._require_running()
+        match wish:
+            case Keep():
+                if _is_lacking(self._parts.get(name := checksum_of(wish.part))):
+                    twin = partial(self._links.call, wish.twin) if wish.twin else None
+                    maker = matrix.Maker(self._equipment, wish, self.grant, twin)
+                    self._parts[name] = self._start(maker.make(self._memory.allocate))
+                return (await _outcome(self._parts[name]))[1]
+            case SumPairs():
+                key = checksum_of(replace(wish, rank=0))
+                return await self._once(key, partial(matrix.sum_pairs, self._equipment, wish))
+            case AskKeeper():
+                await self._equipment.drill.wait_while_held_at(wish.step)
+                await self._wait_while_passed(key := checksum_of((wish.part, wish.vectors, wish.scale)), wish)
+                if wish.part not in self._parts:
+                    raise Unavailable("it has lost its part of the matrix")
+                part, _ = await _outcome(self._parts[wish.part])
+                return await self._once(key, partial(matrix.multiply, self._equipment, part, wish))
 
     def _prepare(
         self, name: ShareName, rank: float, market: reading.Market | None = None
@@ -79,8 +115,7 @@ class Holder:
         """Begins to make a share, unless it is here."""
         if name.point < name.blocks:  # a raw block serves every plane
             name = replace(name, planes=("dosage", "missing")[: 1 + bool(name.cohort.missing)])
-        made = self._shares.get(name)
-        if made is None or (made.done() and (made.cancelled() or made.exception())):
+        if _is_lacking(self._shares.get(name)):
             market = market if name.is_traded else None
             self._shares[name] = self._start(
                 shares.make(self._equipment, self._memory, name, Effort(rank), market)
@@ -88,36 +123,51 @@ class Holder:
         return self._shares[name]
 
     async def _multiply(self, ask: Ask) -> Reply:
-        key, self._steps[ask.leader.name] = (ask.share, ask.pieces), (ask.step, time.monotonic())
-        while not self._knows(key) and self._is_passed(ask):
-            await asyncio.sleep(ACTIVE_S / 10)
-        if self._has_ended:
-            raise Unavailable("the job has ended")
+        await self._wait_while_passed(key := (ask.share, ask.pieces), ask)
+        if self._knows(key):
+            return self._replies.get(key) or await _outcome(self._computing[key])
+        making, thin = self._prepare(ask.share, ask.rank), ask.thin or await self.pieces.whole(ask)
+        return await self._once(key, partial(self._compute, ask, making, thin))
+
+    async def _once(self, key: Hashable, compute: Callable[[], Coroutine[None, None, Reply]]) -> Reply:
+        """Computes a reply unless it is kept or under way."""
+
+        async def kept() -> Reply:
+            try:
+                reply = await compute()
+                self._replies.put(key, reply, min(len(reply.body), KEPT_BYTES // 2))
+                return reply
+            finally:
+                del self._computing[key]
+
         if not self._knows(key):
-            making, thin = self._prepare(ask.share, ask.rank), ask.thin or await self.pieces.whole(ask)
-            if not self._knows(key):
-                self._computing[key] = self._start(self._compute(ask, making, thin))
+            self._computing[key] = self._start(kept())
         return self._replies.get(key) or await _outcome(self._computing[key])
 
-    def _knows(self, key: Product) -> bool:
+    async def _wait_while_passed(self, key: Hashable, ask: Ask | AskKeeper) -> None:
+        self._steps[ask.leader.name] = ask.step, time.monotonic()
+        while not self._knows(key) and self._is_passed(ask):
+            await asyncio.sleep(ACTIVE_S / 10)
+        self._require_running()
+
+    def _require_running(self) -> None:
+        if self._has_ended:
+            raise Unavailable("the job has ended")
+
+    def _knows(self, key: Hashable) -> bool:
         return key in self._computing or self._replies.get(key) is not None
 
-    def _is_passed(self, ask: Ask) -> bool:
+    def _is_passed(self, ask: Ask | AskKeeper) -> bool:
         """Two leaders are enough, so no work is repeated for another that has fallen far behind them."""
         since = time.monotonic() - ACTIVE_S
         return sum(step > ask.step + FAR_BEHIND and at > since for step, at in self._steps.values()) > 1
 
     async def _compute(self, ask: Ask, making: asyncio.Task[list[Share]], message: bytes) -> Reply:
-        key, effort, share = (ask.share, ask.pieces), Effort(ask.rank), ask.share
-        try:
-            planes, terms = len(share.planes) if share.over == "markers" else 1, shares.shape_of(share).terms
-            wire.unpack(message, terms, thin := np.empty((planes, ask.columns, terms), np.int32))
-            sums = await shares.multiply(self._equipment, await _outcome(making), share, thin, effort)
-            reply = Reply.of(wire.pack(sums), effort.cpu_s)
-            self._replies.put(key, reply, min(len(reply.body), KEPT_BYTES // 2))
-            return reply
-        finally:
-            del self._computing[key]
+        effort, share = Effort(ask.rank), ask.share
+        planes, terms = len(share.planes) if share.over == "markers" else 1, shares.shape_of(share).terms
+        wire.unpack(message, terms, thin := np.empty((planes, ask.columns, terms), np.int32))
+        sums = await shares.multiply(self._equipment, await _outcome(making), share, thin, effort)
+        return Reply.of(wire.pack(sums), effort.cpu_s)
 
     def _start(self, work: Coroutine[None, None, T]) -> asyncio.Task[T]:
         def ended(task: asyncio.Task[object]) -> None:
@@ -127,6 +177,11 @@ class Holder:
         self._tasks.add(task := asyncio.create_task(work))
         task.add_done_callback(ended)
         return task
+
+
+def _is_lacking(made: asyncio.Task[T] | None) -> bool:
+    """Whether it was never begun, or has failed."""
+    return made is None or (made.done() and (made.cancelled() or bool(made.exception())))
 
 
 async def _outcome(task: asyncio.Task[T]) -> T:

@@ -18,6 +18,7 @@ from kinmul.analyses.steps.interface import (
     Begin,
     Collect,
     Genotypes,
+    MatrixStep,
     Order,
     Read,
     Steps,
@@ -27,21 +28,22 @@ from kinmul.arithmetic.thin import wire
 from kinmul.arithmetic.thin.dense import Vectors
 from kinmul.arithmetic.thin.step import Over, Step, Sums, Thin
 from kinmul.check.thin import fresh_seed
-from kinmul.data.chunks import chunk_rows, digest, row_bytes
+from kinmul.data.chunks import digest
 from kinmul.errors import Unavailable
 from kinmul.planning.steps import bands
 from kinmul.protocol.steps import Ask, Lead, Led, MakeSketch
 from kinmul.protocol.tasks import Address
 from kinmul.protocol.tiles import VerifiedTile
 from kinmul.worker.resources.turns import Effort
+from kinmul.worker.steps import reading
 from kinmul.worker.steps.asking import Workers
 from kinmul.worker.steps.band import Band
 from kinmul.worker.steps.checking import Checker, WrongSketch
 from kinmul.worker.steps.holding import Holder
 from kinmul.worker.steps.links import Links, Reply
+from kinmul.worker.steps.matrix.asking import Keepers
 from kinmul.worker.steps.racing import all_of
 from kinmul.worker.steps.shares import ShareMemory, on_cores
-from kinmul.worker.steps.sketching import CHUNKS_AT_ONCE
 from kinmul.worker.steps.spreading import FAN_OUT, Tree, pieces_of
 from kinmul.worker.tasks.context import Equipment
 
@@ -79,12 +81,17 @@ class Leader:
         }
         numbers = range(len(bands(asked.plan)))
         self._bands = [Band(asked, nth, self._planes, self._workers, links.call) for nth in numbers]
+        self._call_keepers = partial(
+            Keepers, asked, workers=self._workers, send=links.call, effort=self._efforts["multiply"]
+        )
+        self._keepers: Keepers | None = None  # from the first `MatrixStep` on
+        self._keeping: list[asyncio.Task[None]] = []
         self._begun = self._steps = 0
         self._stepped_at = time.monotonic()
 
     def hear(self, asked: Lead) -> None:
         """A new owner's crew may differ, but the shares stay where they are."""
-        self._workers.addresses |= {each.name: each for each in asked.crew.holders + asked.crew.reserve}
+        self._workers.addresses |= {each.name: each for each in asked.crew.everybody}
         self._workers.addresses[self._workers.own.name] = self._workers.own
         self._workers.absent = frozenset(asked.absent)
 
@@ -158,18 +165,12 @@ class Leader:
                     self._steps, self._stepped_at = self._steps + 1, time.monotonic()
                     self._workers.trouble = ""
         finally:
-            await _end(begun)
+            self._keepers = None
+            await _end([*begun, *self._keeping])
 
     async def _read(self, order: Read) -> None:
-        inputs, effort, markers = self._equipment.inputs, self._efforts["lead"], order.markers
-        source = await inputs.open(self._plan.a)
-        chunks, rows = np.divmod(order.samples, chunk_rows(self._plan.markers))
-        packed, wanted = np.empty((len(rows), row_bytes(len(markers))), np.uint8), np.unique(chunks).tolist()
-        for top in range(0, len(wanted), CHUNKS_AT_ONCE):
-            await inputs.prefetch(source, some := wanted[top : top + CHUNKS_AT_ONCE], effort)
-            for index, chunk in (await inputs.load(source, some, effort)).items():
-                own = chunks == index
-                packed[own] = chunk[rows[own], markers.start // 4 : row_bytes(markers.stop)]
+        effort = self._efforts["lead"]
+        packed = await reading.chosen(self._equipment, self._plan.a, order.samples, order.markers, effort)
         with self._equipment.demand.working(self._rank):
             await on_cores(self._equipment, [partial(work, packed) for work in order.works], effort)
 
@@ -182,9 +183,11 @@ class Leader:
         packed = np.concatenate(list(loaded.values()))
         return await self._aside("lead", partial(from_packed_codes, packed, self._plan.markers))
 
-    async def _begin(self, step: Step) -> asyncio.Task[Sums]:
+    async def _begin(self, step: Step | MatrixStep) -> asyncio.Task[Sums]:
         """Its first thin matrix is packed before the analysis goes on, and would take the core."""
         number, self._begun = self._begun, self._begun + 1
+        if isinstance(step, MatrixStep):
+            return asyncio.create_task(self._multiply_matrix(step, number))
         most = max(1, MOST_NUMBERS // max(self._plan.a.samples, len(step.planes) * self._plan.markers))
         columns = range(0, step.thin.shape[1], most := most // 4 * 4 or most)
         first, *others = (Step(step.over, step.planes, step.thin[:, top : top + most]) for top in columns)
@@ -198,6 +201,14 @@ class Leader:
             return await self._aside("lead", partial(np.concatenate, parts, 1)) if others else parts[0]
 
         return asyncio.create_task(multiply(await self._aside("lead", partial(self._cut, first))))
+
+    async def _multiply_matrix(self, step: MatrixStep, number: int) -> Sums:
+        if self._keepers is None:
+            self._keepers = self._call_keepers(step)
+            self._keeping = [asyncio.create_task(self._keepers.keep_ready())]
+        sums = await self._keepers.multiply(step, number)
+        self._workers.spans.add(self._workers.own.name, "check", number, time.monotonic())
+        return sums
 
     def _cut(self, step: Step) -> list[_Thin]:
         """For each band. Those of a step over samples have a matrix each, and share the leader's link."""

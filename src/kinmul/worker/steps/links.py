@@ -34,6 +34,10 @@ _HEAD = struct.Struct(f"<{_SIGNATURE_BYTES}s16sd")  # of an answer: the signatur
 _encode, _decode = msgspec.msgpack.Encoder().encode, msgspec.msgpack.Decoder(Wish).decode
 
 
+def checksum_of(message: object) -> bytes:
+    return checksum(_encode(message))
+
+
 class Reply(NamedTuple):
     body: bytes | memoryview
     checksum: bytes

@@ -9,9 +9,10 @@ import time
 from collections.abc import Sequence
 
 import numpy as np
+from numpy.typing import NDArray
 
 from kinmul.arithmetic.thin.share import Packed
-from kinmul.data.chunks import row_bytes
+from kinmul.data.chunks import chunk_rows, row_bytes
 from kinmul.errors import Unavailable
 from kinmul.planning.plan import CohortFacts
 from kinmul.protocol.steps import Neighbour, Slice
@@ -22,6 +23,7 @@ from kinmul.worker.tasks.context import Equipment
 
 # A holder reads rows itself too if their neighbour takes so long, and the time to fetch all of its own.
 LATE_S, SLOWEST_BYTES_S = 0.5, 15e6
+CHUNKS_AT_ONCE = 16
 
 
 async def read(equipment: Equipment, cohort: CohortFacts, rows: range, effort: Effort) -> list[Packed]:
@@ -29,6 +31,21 @@ async def read(equipment: Equipment, cohort: CohortFacts, rows: range, effort: E
     await inputs.prefetch(source, wanted := source.chunks_of([rows]), effort)
     loaded = await inputs.load(source, wanted, effort)
     return [each for each in source.rows([rows], loaded) if not isinstance(each, int)]
+
+
+async def chosen(
+    equipment: Equipment, cohort: CohortFacts, samples: NDArray[np.integer], markers: range, effort: Effort
+) -> Packed:
+    """These samples' rows, which are in order, at markers that begin at a multiple of four."""
+    inputs, source = equipment.inputs, await equipment.inputs.open(cohort)
+    chunks, rows = np.divmod(samples, chunk_rows(cohort.markers))
+    packed, wanted = np.empty((len(rows), row_bytes(len(markers))), np.uint8), np.unique(chunks).tolist()
+    for top in range(0, len(wanted), CHUNKS_AT_ONCE):
+        await inputs.prefetch(source, some := wanted[top : top + CHUNKS_AT_ONCE], effort)
+        for index, chunk in (await inputs.load(source, some, effort)).items():
+            own = slice(*np.searchsorted(chunks, [index, index + 1]))
+            packed[own] = chunk[rows[own], markers.start // 4 : row_bytes(markers.stop)]
+    return packed
 
 
 async def cut(equipment: Equipment, wish: Slice) -> memoryview:

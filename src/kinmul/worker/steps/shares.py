@@ -10,10 +10,12 @@ import weakref
 from collections.abc import Callable, Sequence
 from functools import partial
 from pathlib import Path
+from typing import TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
+from kinmul.arithmetic.kernel import Stop
 from kinmul.arithmetic.thin import code
 from kinmul.arithmetic.thin.share import PANEL, Packed, Shape, Share
 from kinmul.arithmetic.thin.step import Plane, Sums, Thin
@@ -24,6 +26,8 @@ from kinmul.worker.resources.turns import Effort
 from kinmul.worker.steps import reading
 from kinmul.worker.steps.racing import all_of
 from kinmul.worker.tasks.context import Equipment
+
+T = TypeVar("T")
 
 BATCH_BYTES, BATCHES_AT_ONCE = 20 << 20, 4  # of packed rows. Some are placed while the others come
 LINE = 64  # of the cache. The kernel is slower on a share that does not begin at one
@@ -132,13 +136,17 @@ async def multiply(
     return sums
 
 
-async def on_cores(equipment: Equipment, works: Sequence[Callable[[], object]], effort: Effort) -> None:
-    """Each takes its turn at a core by the job's rank, as any product does."""
+async def on_cores(equipment: Equipment, works: Sequence[Callable[[], T]], effort: Effort) -> list[T]:
+    async def run(work: Callable[[], T]) -> T:
+        return await on_a_core(equipment, lambda _: work(), effort)
 
-    async def run(work: Callable[[], object]) -> None:
-        own = Effort(effort.rank)
-        async with equipment.product_gate.turn(effort.rank, size=1 / 4):
-            await equipment.product_threads.run(own, work)
-        effort.cpu_s += own.cpu_s
+    return await asyncio.gather(*map(run, works))
 
-    await asyncio.gather(*map(run, works))
+
+async def on_a_core(equipment: Equipment, work: Callable[[Stop], T], effort: Effort) -> T:
+    """It takes its turn by the job's rank, as any product does."""
+    own = Effort(effort.rank)
+    async with equipment.product_gate.turn(effort.rank, size=1 / 4):
+        result = await equipment.product_threads.run(own, partial(work, own.stop))
+    effort.cpu_s += own.cpu_s
+    return result

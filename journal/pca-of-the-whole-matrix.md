@@ -1,0 +1,27 @@
+# PCA of the whole matrix
+
+**The problem** is [N610](bugs/N610-components-of-another-matrix.md). plink2's matrix is K = S / N, entry by entry, with S = Z·Zᵀ and N the markers that both samples have.
+[Each leader counted N itself](pca-as-plink2-gives-it.md), but only up to 5,000 samples.
+
+## Options
+
+Only the last was built. A share f of the calls is missing, at m markers of n samples.
+
+| option | why not, or why |
+| --- | --- |
+| Write 1/N as a few terms of rank one, each a scaled thin product | It mends batches, at a whole search's cost for each term. But 1% missing *at random* already erred by 1.4 · 10⁻³, and what chance adds to N has full rank. It couples any two components by about f/m, which does not fall with n, while the gaps between weak ones do. |
+| Sum that remainder over the missing calls: for each marker, the pairs who both lack it | Linear in n, but 2·f·n·m² for each vector. With ten vectors that is all pairs' cost at 24,000 samples, for one pass of first order. |
+| Search the estimate, and correct with exact passes that keep nothing | Each pass sums all pairs again. Random gaps would need two, one of them to measure the residual. Merged arrays would need many, with a search after each. |
+| Make S from the plain product, with markers in a few classes of weight | That kernel is 5 to 14 times as fast. But its error cannot be declared, and it is too coarse for batches. |
+| **Compute K once, keep it on the pool, and search that (chosen)** | It is right for any pattern, and the residual is measured against K itself. A pass is one step, and not two. |
+
+So the exact answer costs n²·m/2 terms, as it does in plink2. It needs 4·n² bytes over the whole pool, where plink2 needs 8·n² on one machine. Six workers of 2 GiB take 39,000 training samples.
+Beyond a pool's room the job is refused, and names `--approx`. Falling back by itself would make the answer depend on the pool.
+
+## How it is kept right
+
+- Each part has two keepers, on different machines, and a leader takes a product only if their bytes agree. If they differ, a third makes the part, and the odd one is accused.
+- Twins sum alternate tiles, and check each other's by Freivalds' test. So each pair is summed once.
+- A square of 256² is multiplied in a fixed order, and its sums are rounded to 64-bit integers. So the bits depend on neither the parts nor the threads.
+- **These steps are not coded.** A slow keeper slows the job. One that is lost, or lags for as long as its part took to make, is replaced, which takes about twice that time.
+  That is why up to 5,000 samples each leader still counts for itself, and searches by coded steps.

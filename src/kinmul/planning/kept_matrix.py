@@ -1,0 +1,72 @@
+"""Into how many parts the relationship matrix of a job of several steps is cut, and what that costs.
+
+Each part has two keepers. More parts are made sooner, but send the leaders more bytes in every step.
+"""
+
+import math
+import statistics
+from collections.abc import Sequence
+
+from kinmul.analyses.steps.interface import Analysis
+from kinmul.arithmetic.thin.symmetric import TILE, VECTORS, tile_count
+from kinmul.errors import Refused
+from kinmul.planning.plan import Plan, Request
+from kinmul.planning.pool import WorkerView
+
+MOST_PARTS = 512
+KEEPING_SHARE = 0.5  # of a worker's memory. A part beyond the room for shares lies in a mapped file
+TERMS_S, ENTRIES_S = 4e10, 6e8  # that a core sums, and that it multiplies by four vectors
+ASK_S = 0.0005  # that a leader spends on each request, beside its bytes
+
+
+def most_parts(job: Request | Plan) -> int:
+    """0 if the job keeps no matrix."""
+    return min(MOST_PARTS, tile_count(_size(job)))
+
+
+def parts(job: Request | Plan, workers: Sequence[WorkerView]) -> int:
+    """The fastest number of those that fit, or else as many as there are keepers for."""
+    if not (most := min(most_parts(job), max(1, len(workers) // 2))):
+        return 0
+    counts, typical = range(min(most, _least_parts(job, workers)), most + 1), _typical(workers)
+    return min(counts, key=lambda count: _cost(job, typical, count)[0])
+
+
+def cost(job: Request, workers: Sequence[WorkerView]) -> tuple[float, float]:
+    """Seconds and CPU seconds, for making it and for all products. Refuses a matrix that has no room."""
+    if (least := _least_parts(job, workers)) > min(MOST_PARTS, len(workers) // 2):
+        raise Refused(
+            "no-room",
+            f"with missing calls, exact components need the whole relationship matrix of the {_size(job):,} "
+            f"training samples in memory. That takes {2 * least:,} workers like these, and "
+            f"{min(2 * MOST_PARTS, len(workers)):,} can take part. Train on fewer with --train, raise "
+            "worker.memory_bytes, or add --approx, whose weak components may differ from plink2's exact ones",
+        )
+    return _cost(job, _typical(workers), parts(job, workers))
+
+
+def _analysis(job: Request | Plan) -> Analysis:
+    assert isinstance(job.reducer, Analysis)
+    return job.reducer
+
+
+def _size(job: Request | Plan) -> int:
+    return _analysis(job).matrix_size(job.a.samples)
+
+
+def _typical(workers: Sequence[WorkerView]) -> WorkerView:
+    return sorted(workers, key=lambda each: each.rate)[len(workers) // 2]
+
+
+def _least_parts(job: Request | Plan, workers: Sequence[WorkerView]) -> int:
+    room = KEEPING_SHARE * statistics.median_low(each.memory_bytes for each in workers)
+    return math.ceil(4 * tile_count(_size(job)) * TILE**2 / room)
+
+
+def _cost(job: Request | Plan, worker: WorkerView, count: int) -> tuple[float, float]:
+    entries, (steps, columns) = tile_count(_size(job)) * TILE**2, _analysis(job).usual_products()
+    products = steps / 2 * columns / VECTORS  # one does the work of two steps on the genotypes
+    cpu_s = entries * (job.a.markers / TERMS_S + 2 * products / ENTRIES_S)
+    moved = 12 * VECTORS * _size(job) * min(1, math.sqrt(2 / count))  # to a keeper and back
+    leading_s = products * 2 * count * (ASK_S + moved / worker.link_bytes_s)
+    return cpu_s / (2 * count * worker.cores) + leading_s, cpu_s

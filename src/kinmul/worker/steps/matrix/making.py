@@ -1,0 +1,162 @@
+"""A keeper makes its part of a relationship matrix, and multiplies it.
+
+It sums every other tile itself. The rest it gets from its *twin*, the part's other keeper, and checks them by
+Freivalds' test. So the pool sums each pair once, and a keeper's part is right if its own machine is.
+"""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Callable
+from functools import partial
+
+import numpy as np
+from numpy.typing import NDArray
+
+from kinmul.analyses.steps import pair_counts
+from kinmul.arithmetic.kernel import Packed, Stop
+from kinmul.arithmetic.thin.symmetric import TILE, VECTORS, Part
+from kinmul.check import codings, freivalds, sums, terms
+from kinmul.errors import Unavailable
+from kinmul.protocol.steps import AskKeeper, Keep, SumPairs
+from kinmul.worker.resources.turns import Effort
+from kinmul.worker.steps import reading
+from kinmul.worker.steps.links import Reply
+from kinmul.worker.steps.racing import all_of, helped_or_own
+from kinmul.worker.steps.shares import THREAD_ENTRIES, on_a_core, on_cores
+from kinmul.worker.tasks.context import Equipment
+
+# A keeper does without its twin once a tile of that takes so many times as long as its own, and so much more.
+LATE, LATE_S = 3, 2.0
+
+Summer = Callable[[SumPairs], Awaitable[Reply]]
+
+
+class Maker:
+    def __init__(self, equipment: Equipment, wish: Keep, own: Summer, twin: Summer | None) -> None:
+        """`own` keeps its latest sums, since the twin asks for them too."""
+        self._equipment, self._wish, self._own, self._twin = equipment, wish, own, twin
+        self._effort = Effort(wish.rank)
+
+    async def make(self, allocate: Callable[[int], NDArray[np.uint8]]) -> tuple[Part, Reply]:
+        """The part, and a reply that says in decimal how many seconds it took."""
+        began = time.monotonic()
+        part = await self._equipment.tile_threads.run(
+            Effort(self._wish.rank), partial(Part, self._wish.part.tiles, allocate)
+        )
+        numbers = range(len(part.tiles))
+        couples = (numbers[first : first + 2] for first in numbers[::2])
+
+        async def fill() -> None:
+            for couple in couples:
+                totals = {nth: np.zeros((2, TILE, TILE), np.int64) for nth in couple}
+                for first in range(0, self._wish.part.cohort.markers, pair_counts.SLAB):
+                    await self._add_slab(totals, first)
+                divide = [partial(_divide, part, *each) for each in totals.items()]
+                await on_cores(self._equipment, divide, self._effort)
+
+        with self._equipment.demand.working(self._wish.rank):
+            await all_of(fill() for _ in range(self._equipment.budget.threads + 1))
+        return part, Reply.of(b"%f" % (time.monotonic() - began), self._effort.cpu_s)
+
+    async def _add_slab(self, totals: dict[int, NDArray[np.int64]], first: int) -> None:
+        """To the sums and the counts of a tile of its own, and of one of its twin's."""
+        began, own_s = time.monotonic(), {nth: np.inf for nth in totals if nth % 2 == self._wish.half}
+
+        async def add(nth: int, twin: Summer | None) -> None:
+            wish = self._tile(nth, first)
+            if twin:
+                found = await helped_or_own(
+                    self._checked(twin, wish),
+                    partial(self._without_twin, wish),
+                    lambda: time.monotonic() > began + LATE * sum(own_s.values()) + LATE_S,
+                )
+            else:
+                found = await self._summed(wish)
+                own_s[nth] = time.monotonic() - began
+            left, right = await _rows(self._equipment, wish)
+            counting = partial(_add, totals[nth], found, wish, left, right)
+            await on_a_core(self._equipment, counting, self._effort)
+
+        await all_of([add(nth, None if nth in own_s or len(totals) < 2 else self._twin) for nth in totals])
+
+    def _tile(self, nth: int, first: int) -> SumPairs:
+        wish, part = self._wish, self._wish.part
+        rows, columns = (part.samples[4 * TILE * band :][: 4 * TILE] for band in part.tiles[nth])
+        frequencies = part.frequencies[4 * first : 4 * (first + pair_counts.SLAB)]
+        return SumPairs(wish.job, wish.rank, part.cohort, (rows, columns), first, frequencies)
+
+    async def _summed(self, wish: SumPairs) -> NDArray[np.int64]:
+        reply = await self._own(wish)
+        self._effort.cpu_s += reply.cpu_s
+        return _entries(reply, wish)
+
+    async def _without_twin(self, wish: SumPairs) -> NDArray[np.int64]:
+        self._twin = None
+        return await self._summed(wish)
+
+    async def _checked(self, twin: Summer, wish: SumPairs) -> NDArray[np.int64]:
+        found = _entries(await twin(wish), wish)
+        checking = partial(_passes, found, wish, *await _rows(self._equipment, wish))
+        if not await on_a_core(self._equipment, lambda _: checking(), self._effort):
+            raise Unavailable("the sums of a keeper's twin fail the check")
+        return found
+
+
+async def sum_pairs(equipment: Equipment, wish: SumPairs) -> Reply:
+    (left, right), effort = await _rows(equipment, wish), Effort(wish.rank)
+    found = await on_a_core(equipment, lambda stop: pair_counts.sums(left, right, _terms(wish), stop), effort)
+    return Reply.of(equipment.drill.product(found).tobytes(), effort.cpu_s)
+
+
+async def multiply(equipment: Equipment, part: Part, ask: AskKeeper) -> Reply:
+    vectors, effort = np.frombuffer(ask.vectors, "<f4").reshape(VECTORS, -1), Effort(ask.rank)
+    count = len(part.tiles)
+    step = max(-(-count // equipment.budget.threads), THREAD_ENTRIES // TILE**2)
+    works = [partial(part.multiply, slice(at, at + step), vectors, ask.scale) for at in range(0, count, step)]
+    with equipment.demand.working(ask.rank):
+        total, *others = await on_cores(equipment, works, effort)
+    for each in others:
+        total += each
+    return Reply.of(equipment.drill.product(total).tobytes(), effort.cpu_s)
+
+
+async def _rows(equipment: Equipment, wish: SumPairs) -> list[Packed]:
+    bands, effort = (np.frombuffer(each, "<i4") for each in wish.samples), Effort(wish.rank)
+    return await asyncio.gather(
+        *(reading.chosen(equipment, wish.cohort, band, wish.markers, effort) for band in bands)
+    )
+
+
+def _terms(wish: SumPairs) -> NDArray[np.int64]:
+    return pair_counts.terms_of(wish.frequencies)
+
+
+def _entries(reply: Reply, wish: SumPairs) -> NDArray[np.int64]:
+    return np.frombuffer(reply.body, "<i8").reshape([len(each) // 4 for each in wish.samples])
+
+
+def _passes(found: NDArray[np.int64], wish: SumPairs, *bands: Packed) -> bool:
+    def sketch(rows: Packed) -> freivalds.Sketch:
+        weighted = sums.Sums(freivalds.fresh_weights(len(rows)), codings.EACH_GENOTYPE, len(wish.markers))
+        weighted.add(0, [rows])
+        return weighted.sketch()
+
+    left, right = map(sketch, bands)
+    expected = partial(terms.expected_of_wide, terms=_terms(wish).transpose(1, 2, 0))
+    return freivalds.passes(found, left, right, expected)
+
+
+def _add(
+    totals: NDArray[np.int64],
+    found: NDArray[np.int64],
+    wish: SumPairs,
+    left: Packed,
+    right: Packed,
+    stop: Stop,
+) -> None:
+    totals[0, : len(left), : len(right)] += found
+    totals[1, : len(left), : len(right)] += pair_counts.counts(left, right, len(wish.markers), stop)
+
+
+def _divide(part: Part, nth: int, totals: NDArray[np.int64]) -> None:
+    part.put(nth, pair_counts.relationships(*totals))
