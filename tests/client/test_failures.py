@@ -15,6 +15,7 @@ import pytest
 import kinmul
 from kinmul.client.cohorts.sending import Sender
 from kinmul.data.chunks import chunk_count, digest
+from kinmul.ledger.connect import short_connection
 from kinmul.store import keys
 from kinmul.store.client import Store
 from tests import matrices
@@ -252,8 +253,38 @@ def test_chunks_that_the_store_loses_during_an_upload_are_sent_again(cluster):
         assert holds(client, client.upload(TALL, progress=sabotage), TALL)
 
 
+@pytest.mark.parametrize("moment", ["before its put", "after its put"])
+def test_a_chunk_that_is_spoilt_in_the_store_before_its_confirmation_is_whole_in_the_cohort(cluster, moment):
+    """As a gateway leaves it that dies between a damaged write and its check of that write."""
+    chunk, uploads = packed_chunks(TALL)[3], []
+
+    def spoil():
+        overwrite(cluster, keys.cohort_chunk(uploads[0], digest(chunk)), bytes(len(chunk)))
+        with short_connection(cluster.config) as ledger:  # or it might be confirmed already
+            forget = "UPDATE upload_chunks SET max_square_norm = NULL, missing = NULL WHERE upload_id = %s"
+            ledger.execute(forget, uploads)
+
+    def note(method, path, answer):
+        if path == "/v1/uploads" and not uploads:
+            uploads.append(json.loads(answer)["id"])
+            if moment == "before its put":
+                spoil()
+        return answer
+
+    def sabotage(done, total):
+        if done == total and moment == "after its put":
+            spoil()
+
+    with through(cluster, note) as url:
+        client = kinmul.connect(url, new_user(cluster))
+        cohort = client.upload(TALL, progress=sabotage)
+        stored = Store(cluster.config).get_chunk(keys.cohort_chunk(cohort.id, digest(chunk)), digest(chunk))
+        assert [cohort.id] == uploads and bytes(asyncio.run(stored).packed) == chunk
+        assert holds(client, cohort, TALL)
+
+
 def test_a_chunk_that_is_spoilt_in_the_store_during_an_upload_is_whole_in_the_next(cluster):
-    """A completion does not read its chunks back. The spoilt one must at least never be passed on."""
+    """A chunk that was confirmed is not read again. If it is spoilt later, it must never be passed on."""
     calls, uploads = TALL[: 5 * 4096], []
     chunk = packed_chunks(calls)[3]
 

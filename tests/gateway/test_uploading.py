@@ -16,6 +16,7 @@ from kinmul.client.cohorts import sending
 from kinmul.client.cohorts.sending import Sender
 from kinmul.data import chunks
 from kinmul.ledger import connect
+from kinmul.protocol.models import DIGEST_HEADER
 from kinmul.store import keys
 from tests import matrices
 from tests.api.caller import Caller, in_store, packed_chunks
@@ -102,6 +103,36 @@ def test_a_chunk_is_stored_under_its_digest_and_counted_twice_before_its_put_is_
     assert not stored(cluster, keys.STAGING)
     assert any(list(worker.cache.glob(f"{chunks.digest(packed)}*")) for worker in cluster.workers)
     assert api.ask("POST", f"/uploads/{upload}/complete", digests=[chunks.digest(packed)])["missing"] == 4
+
+
+def test_an_uploads_url_neither_copies_an_object_nor_replaces_one(cluster, token):
+    """A store's URL for an empty body could copy another's data. Uploaders get only gateways' URLs."""
+    api, calls = Caller(cluster, token), matrices.cohort(30, MARKERS, 6)
+    [packed], [other], first = packed_chunks(calls), packed_chunks(2 - calls), api.begin(calls)["id"]
+    digest, key = chunks.digest(packed), keys.cohort_chunk(first, chunks.digest(packed))
+
+    def statuses(urls, body, headers=None):
+        assert {httpx.URL(url).port for url in urls} == {
+            node.gateway_port for node in cluster.config.gateways
+        }
+        return {
+            httpx.put(url, content=body, headers=headers, timeout=60, trust_env=False).status_code
+            for url in urls
+        }
+
+    [kept] = api.ask("POST", f"/uploads/{first}/urls", chunks=[0])["urls"]
+    api.put(first, 0, packed)
+    assert statuses(kept, other, {DIGEST_HEADER: digest}) == {400}
+    api.ask("POST", f"/uploads/{first}/complete", digests=[digest])
+    assert statuses(kept, other) == {404}
+    assert bytes(in_store(cluster, lambda store: store.get_chunk(key, digest)).packed) == packed
+
+    stranger = Caller.new_user(cluster)
+    second = stranger.begin(calls)["id"]
+    [urls] = stranger.ask("POST", f"/uploads/{second}/urls", chunks=[0])["urls"]
+    copying = {"x-amz-copy-source": f"/kinmul/{key}", "x-amz-copy-source-range": "bytes=0-3"}
+    assert statuses(urls, b"", copying) == {403}
+    assert not stored(cluster, keys.chunks_of(second))
 
 
 @pytest.mark.parametrize("fault", ["one killed", "one frozen", "both killed"])

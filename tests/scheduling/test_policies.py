@@ -347,6 +347,22 @@ def test_the_spares_divide_the_larger_cohorts_blocks_between_them():
         assert len({task.source.point % 2 for task in checks}) == 1
 
 
+@BOTH_WAYS
+@pytest.mark.parametrize(("stripes", "groups"), [(1, 1), (2, 1), (6, 1), (30, 1), (6, 8), (30, 8)])
+def test_nothing_is_checked_twice_when_nobody_is_late(stripes, groups, batched):
+    """Precautions are handed out in the last wave, but none of their checks or decodes begins."""
+    world = job(stripes, groups=groups, batched=batched)
+    world.run()
+    assert sorted(task.tile for task in world.begun(Check)) == sorted(world.plan.tiles)
+    assert not world.begun(Decode)
+
+
+def test_members_leave_the_checks_to_prompt_spares():
+    world = job(6)
+    world.run()
+    assert {task.source.slot for task in world.begun(Check, world.groups[0][:4])} <= {4, 5}
+
+
 def test_idle_members_take_over_the_checks_that_pile_up_on_the_spares():
     world = job(6, timeouts=False)
     slow_down(world.groups[0][4:], 12)
