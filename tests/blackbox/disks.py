@@ -41,6 +41,15 @@ def copy(source, target):
         subprocess.run(["sync", "--file-system", target], check=True)
 
 
+def fill(path):
+    """Makes this file take all the room that its disk has left."""
+    with contextlib.suppress(OSError), open(path, "ab", buffering=0) as file:
+        for size in (1 << 28, 1 << 22, 1 << 12):
+            with contextlib.suppress(OSError):
+                while True:
+                    os.posix_fallocate(file.fileno(), os.fstat(file.fileno()).st_size, size)
+
+
 class Disk:
     def __init__(self, image, folder):
         """Mounts a new, empty file system on the folder."""
@@ -55,11 +64,7 @@ class Disk:
         subprocess.run(["mount", "-o", "loop,noinit_itable", self.image, self.folder], check=True)
 
     def fill(self):
-        with contextlib.suppress(OSError), open(self._ballast, "ab", buffering=0) as file:
-            for size in (1 << 28, 1 << 22, 1 << 12):
-                with contextlib.suppress(OSError):
-                    while True:
-                        os.posix_fallocate(file.fileno(), os.fstat(file.fileno()).st_size, size)
+        fill(self._ballast)
 
     def make_room(self):
         self._ballast.unlink(missing_ok=True)

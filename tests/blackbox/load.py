@@ -9,32 +9,16 @@ import uuid
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
-import httpx
 import numpy as np
 import pandas
 import truth
+from calls import outcome_of, pages, plain_http
 
 import kinmul
 from kinmul.protocol.models import Submission  # the body of POST /v1/jobs
 
 USERS = ("ann", "bob", "cy", "dee")
 WIDTHS = (7, 1001, 1001, 1001, 4099, 4099, 20011)
-OUTCOMES = {
-    kinmul.Refused: "refused",
-    kinmul.JobFailed: "failed",
-    kinmul.Corrupt: "corrupt",
-    kinmul.Unavailable: "unavailable",
-    TimeoutError: "timeout",
-}
-
-
-def plain_http(method, url, token=None, body=None, timeout=3):
-    """A request without kinmul's client."""
-    headers = {"Authorization": f"Bearer {token}"} if token else {}
-    try:
-        return httpx.request(method, url, json=body, headers=headers, timeout=timeout, verify=False)
-    except httpx.TransportError as error:
-        raise kinmul.Unavailable(repr(error)) from None
 
 
 class Record:
@@ -59,7 +43,7 @@ class Record:
         try:
             ending = {"outcome": "ok", "got": function() or {}}
         except Exception as error:
-            outcome = next((name for kind, name in OUTCOMES.items() if isinstance(error, kind)), "crash")
+            outcome = outcome_of(error)
             text = traceback.format_exc()[-1500:] if outcome == "crash" else str(error)[:400]
             ending = {"outcome": outcome, "reason": getattr(error, "reason", None), "error": text}
         del self._open[key]
@@ -310,12 +294,6 @@ class Caller:
         self.call("trespass", send, target=id, route=f"{method} {route}", owners_only=tried in owners)
 
     def take_stock(self):
-        def pages(fetch):
-            found = page = fetch(limit=1000)
-            while len(page) == 1000:
-                found = found + (page := fetch(limit=1000, before=page[-1].id))
-            return found
-
         def ask():
             return {
                 "jobs": {job.id: job.info.key for job in pages(self.client.jobs)},

@@ -7,7 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 from tests.ceph.rig import Ceph, Daemon
 from tests.history.faults import copy_disk, old_disk
-from tests.history.record import Fault, Recorder
+from tests.history.record import Fault
+from tests.history.recorder import Recorder
 
 KINDS = {
     "osd": ("kill", "freeze", "empty disk", "old disk"),

@@ -7,7 +7,7 @@ from pathlib import Path
 from tests.ceph import faults, rig
 from tests.cluster import Node, running
 from tests.history import faults as node_faults
-from tests.history.record import Recorder
+from tests.history.recorder import Recorder
 from tests.history.short import judge, record
 
 ROUNDS = int(os.environ.get("KINMUL_CEPH_ROUNDS", "0"))

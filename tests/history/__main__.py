@@ -32,7 +32,8 @@ from tests.history.audit import audit
 from tests.history.figures import figures
 from tests.history.load import HABITS, loaded
 from tests.history.promises import PROMISES, broken
-from tests.history.record import History, Recorder, read
+from tests.history.record import History, read
+from tests.history.recorder import Recorder
 
 
 def check(paths: list[Path], numbers: list[int]) -> int:

@@ -7,7 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 from tests.history import trespass
-from tests.history.record import ENDED, Call, History, Recorder, read
+from tests.history.record import ENDED, Call, History, read
+from tests.history.recorder import Recorder
 from tests.history.truth import Matrix, Recipe
 from tests.history.user import User
 

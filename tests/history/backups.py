@@ -8,7 +8,8 @@ from pathlib import Path
 
 import kinmul
 from tests.cluster import KINMUL
-from tests.history.record import Call, Fault, History, Recorder
+from tests.history.record import Call, Fault, History
+from tests.history.recorder import Recorder
 
 CHANGES = ("submit", "cancel", "delete", "delete-cohort", "unshare", "lend", "take-back")
 TRIES = 5

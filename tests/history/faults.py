@@ -8,7 +8,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from tests.cluster import Cluster, Node, wait_until
-from tests.history.record import Fault, Recorder
+from tests.history.record import Fault
+from tests.history.recorder import Recorder
 
 DRILLS = tuple(f"drill {name}" for name in ("stale-epoch", "wrong-point", "duplicate", "miscompute"))
 HOLDS_DATA = ("ledger", "store")

@@ -12,8 +12,9 @@ from dataclasses import dataclass, field
 from typing import Any
 
 import kinmul
-from tests.history import real_size, sharing, trespass
-from tests.history.record import ENDED, Call, Recorder
+from tests.history import lending, real_size, trespass
+from tests.history.record import ENDED, Call
+from tests.history.recorder import Recorder
 from tests.history.truth import MANY_MARKERS, Matrix, Recipe, genotypes
 from tests.history.user import User
 
@@ -81,7 +82,7 @@ class Common:
     gone: set[str] = field(default_factory=set)  # cohorts deleted, or no longer shared
     false_tokens: list[str] = field(default_factory=lambda: ["km_forged"])
     lent: dict[str, object] = field(default_factory=dict)  # the thread that lends each
-    visits: list[sharing.Visit] = field(default_factory=list)
+    visits: list[lending.Visit] = field(default_factory=list)
     erased: list[str] = field(default_factory=list)  # cohorts that users who have left shared with everyone
     stop: threading.Event = field(default_factory=threading.Event)
 
@@ -318,14 +319,14 @@ class Researcher:
         if fresh := [one for one in self.random.choice([cohorts, jobs]) if one[0] not in self.common.lent]:
             subject, matrix = fresh[-1]
             if self.common.lent.setdefault(subject, self) is self:
-                visits = sharing.lend(
+                visits = lending.lend(
                     self.user, self.common.visitor, subject, self.api(), self.random, matrix
                 )
                 self.common.visits.extend(visits)
 
     def come_back_for_more(self) -> None:
         if self.common.visits:
-            sharing.ask(self.common.visitor, "visit", self.api(), *self.random.choice(self.common.visits))
+            lending.ask(self.common.visitor, "visit", self.api(), *self.random.choice(self.common.visits))
         if self.common.erased:
             path = f"cohorts/{self.random.choice(self.common.erased)}/labels"
             sent, url = {"method": "GET", "path": path, "forged": False}, f"{self.api()}/{path}"

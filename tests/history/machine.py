@@ -21,8 +21,10 @@ from pathlib import Path
 
 import psutil
 
+from tests.blackbox import disks
 from tests.cluster import KINMUL, freeze_tree, kill_tree, signal_all, tree
-from tests.history.record import Call, Fault, Recorder, read
+from tests.history.record import Call, Fault, read
+from tests.history.recorder import Recorder
 from tests.history.schedule import OUTSIDE, hosted
 
 CATCH_UP_S = 240
@@ -171,17 +173,14 @@ def filled(path: Path) -> Iterator[None]:
 
     def fill() -> None:
         while not over.is_set():
-            for size in (1 << 30, 1 << 25, 1 << 20, 1 << 12):
-                with contextlib.suppress(OSError):
-                    while True:
-                        os.posix_fallocate(file.fileno(), path.stat().st_size, size)
+            disks.fill(path)
             over.wait(2)
 
-    with path.open("wb") as file:
-        (filler := threading.Thread(target=fill)).start()
-        yield
-        over.set()
-        filler.join()
+    path.touch()
+    (filler := threading.Thread(target=fill)).start()
+    yield
+    over.set()
+    filler.join()
     path.unlink()
 
 

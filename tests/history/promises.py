@@ -335,7 +335,7 @@ def tables_stay(history: History, audited: float) -> Iterator[str]:
         elif call.op == "read" and call.outcome in ("corrupt", "not-found"):
             if not history.tried("delete", job, call.end):
                 yield f"a table was lost: {call}"
-        elif call.outcome == "job-failed" and not given_up(history, job, call.end):
+        elif call.outcome == "failed" and not given_up(history, job, call.end):
             yield f"no table: {call}"
 
 

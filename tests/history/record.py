@@ -1,16 +1,13 @@
 """The record: one JSON line for each call that a client made, and for each fault that struck."""
 
 import json
-import threading
-import time
 from collections import defaultdict
-from collections.abc import Callable, Iterable
-from dataclasses import asdict, dataclass, field
+from collections.abc import Iterable
+from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
 from typing import Any
 
-import kinmul
 from tests.history.truth import REAL_SIZE, Matrix, Recipe
 
 ENDED = ("done", "failed", "cancelled")
@@ -19,7 +16,7 @@ RECOVERY_S = 60  # for so long after a fault has ended it may still be blamed fo
 
 @dataclass(frozen=True)
 class Call:
-    """`outcome` is ok, a refusal's reason, job-failed, corrupt, unavailable, timeout or crash."""
+    """`outcome` is ok, a refusal's reason, failed, corrupt, unavailable, timeout or crash."""
 
     op: str
     user: str
@@ -62,38 +59,6 @@ class Fault:
 
     def fills(self, role: str) -> bool:
         return self.kind == "full disk" and bool(self.named(role))
-
-
-class Recorder:
-    def __init__(self, path: Path) -> None:
-        self.path = path
-        self._lock = threading.Lock()
-
-    def write(self, event: Call | Fault) -> None:
-        with self._lock, self.path.open("a") as file:
-            file.write(json.dumps(asdict(event)) + "\n")
-
-    def call(self, op: str, user: str, sent: dict[str, Any], act: Callable[[], Any]) -> Call:
-        start = time.time()
-        try:
-            outcome, got = "ok", act()
-        except Exception as error:
-            outcome, got = outcome_of(error), repr(error)
-        call = Call(op, user, sent, start, time.time(), outcome, got)
-        self.write(call)
-        return call
-
-
-def outcome_of(error: Exception) -> str:
-    if isinstance(error, kinmul.Refused):
-        return error.reason
-    promised = {
-        kinmul.JobFailed: "job-failed",
-        kinmul.Corrupt: "corrupt",
-        kinmul.Unavailable: "unavailable",
-        TimeoutError: "timeout",
-    }
-    return next((name for kind, name in promised.items() if isinstance(error, kind)), "crash")
 
 
 def read(*paths: Path) -> list[Call | Fault]:

@@ -20,7 +20,8 @@ from pathlib import Path
 import kinmul
 from kinmul.supervision import ports
 from tests.cluster import KINMUL, running, wait_until
-from tests.history.record import Fault, Recorder
+from tests.history.record import Fault
+from tests.history.recorder import Recorder
 from tests.history.schedule import LONG_SHARE, Machines, Schedule
 
 KINDS = ("kill", "freeze", "empty disk", "old disk", "full disk")

@@ -11,7 +11,8 @@ from tests.history.faults import storm
 from tests.history.figures import figures
 from tests.history.load import Common, Habits, loaded
 from tests.history.promises import broken
-from tests.history.record import Fault, History, Recorder, read
+from tests.history.record import Fault, History, read
+from tests.history.recorder import Recorder
 
 
 def hold_to_the_promises(path: Path, *, replicated: bool, seed: int) -> None:

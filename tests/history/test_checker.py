@@ -10,7 +10,8 @@ from tests.cluster import Cluster, wait_until
 from tests.history import backups, promises, truth
 from tests.history.audit import audit
 from tests.history.load import Habits, loaded
-from tests.history.record import Call, Fault, History, Recorder, read
+from tests.history.record import Call, Fault, History, read
+from tests.history.recorder import Recorder
 
 
 class Forgery:
@@ -173,7 +174,7 @@ DOCTORED: dict[Callable, dict[str, Callable[[Forgery], Any]]] = {
         "needed no worker": Forgery.lose_the_head,
         "no upload was answered": Forgery.fail_to_upload,
         "table was lost": lambda it: it.ask("read", "corrupt"),
-        "no table": lambda it: it.ask("read", "job-failed"),
+        "no table": lambda it: it.ask("read", "failed"),
         "the table of": lambda it: it.drop("read", "job", it.job.id),
         "the cohort": lambda it: it.add("upload", it.cohort.sent, got={"id": "c-new"}, at=it.accepted),
         "cohort was lost": lambda it: it.add("cohort", {"cohort": it.cohort.got["id"]}, "not-found"),

@@ -5,6 +5,7 @@ from typing import Any
 import httpx
 
 import kinmul
+from tests.blackbox.calls import plain_http
 
 Request = tuple[str, str, Any]  # method, path under /v1, body
 MISUSES = ("unsigned", "another key", "PUT", "DELETE")
@@ -42,14 +43,7 @@ def for_control(job: str, cohort: str) -> list[Request]:
 def ask(
     method: str, url: str, body: Any = None, token: str | None = None, timeout_s: float = 2
 ) -> httpx.Response:
-    headers = {"Authorization": f"Bearer {token}"} if token else {}
-    try:
-        # Whose certificate it is does not matter to a trespasser.
-        answer = httpx.request(
-            method, url, json=body, headers=headers, verify=False, trust_env=False, timeout=timeout_s
-        )
-    except httpx.TransportError as error:
-        raise kinmul.Unavailable(repr(error)) from error
+    answer = plain_http(method, url, token, body, timeout_s)
     if answer.status_code == 503:
         raise kinmul.Unavailable(answer.text)
     return answer

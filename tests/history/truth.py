@@ -1,6 +1,5 @@
-"""Cohorts made from seeds, and the right answers about them by numpy alone."""
+"""Cohorts made from seeds, and the right answers about them by the black-box check's formulas."""
 
-import hashlib
 import math
 import os
 from collections import defaultdict
@@ -12,9 +11,10 @@ from typing import Any, NamedTuple
 import numpy as np
 from threadpoolctl import threadpool_limits
 
+from tests.blackbox.truth import PAIR_FIELDS, digest, filtered, pairs_of, product, relationships_of
+
 MISSING = -1
 MOST_AT_ONCE = 8  # products; one of the wide load's takes gigabytes
-COUNTS = ("row", "column", "nsnp", "hethet", "ibs0", "het1", "het2")
 REAL_SIZE = 10**12  # multiply-adds, from which a table is held against random vectors, not computed again
 MANY_MARKERS = 9_000  # with fewer, real allele frequencies would make most pairs look related
 BAND = 2048  # rows that are held as floats at once
@@ -31,8 +31,7 @@ class Recipe(NamedTuple):
 @lru_cache(maxsize=256)
 def genotypes(recipe: Recipe) -> np.ndarray:
     if recipe.maf:
-        calls = genotypes(recipe._replace(maf=None))
-        return calls[:, np.minimum(p := _frequencies(calls), 1 - p) >= recipe.maf]
+        return filtered(genotypes(recipe._replace(maf=None)), "maf", recipe.maf)
     random = np.random.default_rng(recipe.seed)
     shape = recipe.samples, recipe.markers
     if recipe.markers < MANY_MARKERS:
@@ -63,10 +62,6 @@ def _population(random: np.random.Generator, shape: tuple[int, int], rare: bool)
     return calls
 
 
-def _frequencies(calls: np.ndarray) -> np.ndarray:
-    return calls.clip(0).sum(axis=0) / (2 * (calls != MISSING).sum(axis=0)).clip(1)
-
-
 def vectors(columns: int) -> np.ndarray:
     """A wrong table has the right product with these with probability 2^-64. All sums stay under 2^53."""
     return np.random.default_rng(columns).integers(0, 2**16, (columns, 4)).astype(np.float64)
@@ -95,14 +90,7 @@ class Matrix(NamedTuple):
 
     def formula(self) -> tuple[np.ndarray, np.ndarray]:
         """The entries and their numbers of markers, as docs/grm.md gives them."""
-        calls = genotypes(self.cohort)
-        called, p = calls != MISSING, _frequencies(calls)
-        variance = 2 * p * (1 - p)
-        if self.method == "vanraden":
-            variance = np.full_like(p, variance[called.any(axis=0)].mean())
-        scaled = np.where(called, calls - 2 * p, 0) / np.sqrt(np.where(variance > 0, variance, 1))
-        markers = product(called & ((variance > 0) | (self.method != "gcta")), called)
-        return scaled @ scaled.T / markers, markers
+        return relationships_of(genotypes(self.cohort), self.method)
 
     def error(self, got: np.ndarray) -> float:
         """The largest. An entry on the wrong side of the cutoff is off by its distance from it."""
@@ -120,14 +108,9 @@ class Matrix(NamedTuple):
 
 def fingerprint(entries: np.ndarray) -> str:
     if names := entries.dtype.names:
-        entries = np.stack([entries[name] for name in (COUNTS if "nsnp" in names else names)], axis=1)
-    exact = np.ascontiguousarray(entries.astype("<i8", casting="safe"))
-    return f"{exact.shape} {hashlib.sha256(exact).hexdigest()[:32]}"
-
-
-def product(a: np.ndarray, b: np.ndarray) -> np.ndarray:
-    """Exact, since no sum here reaches 2^24."""
-    return (a.astype(np.float32) @ b.astype(np.float32).T).astype(np.int32)
+        entries = np.stack([entries[name] for name in (PAIR_FIELDS if "nsnp" in names else names)], axis=1)
+    exact = entries.astype("<i8", casting="safe")
+    return f"{exact.shape} {digest(exact)}"
 
 
 class Question(NamedTuple):
@@ -159,10 +142,8 @@ def _answer(first: Recipe, second: Recipe, questions: set[Question]) -> dict[Que
         return {question: _projected_product(question.a, question.b) for question in questions}
     table = product(genotypes(first).clip(0), genotypes(second).clip(0))
     return {
-        question: fingerprint(
-            (_pairs if question.kinship else _part)(table if question.a == first else table.T, question)
-        )
-        for question in questions
+        one: fingerprint(_pairs(one) if one.kinship else _part(table if one.a == first else table.T, one))
+        for one in questions
     }
 
 
@@ -179,29 +160,11 @@ def _part(table: np.ndarray, question: Question) -> np.ndarray:
     return table[top:bottom, left:right]
 
 
-def _pairs(table: np.ndarray, question: Question) -> np.ndarray:
-    """The counts of KING-robust kinship, over the markers called in both samples."""
-    a, b = genotypes(question.a), genotypes(question.b)
-    kept = np.ones(table.shape, bool) if question.minimum is None else _related(a, b, table, question.minimum)
-    kept = np.triu(kept, 1) if question.within else kept
-    rows, columns = kept.any(axis=1), kept.any(axis=0)
-    a, b, among = a[rows], b[columns], kept[np.ix_(rows, columns)]
-    counts = (
-        product(a != MISSING, b != MISSING),
-        product(a == 1, b == 1),
-        product(a == 0, b == 2) + product(a == 2, b == 0),
-        product(a == 1, b != MISSING),
-        product(a != MISSING, b == 1),
-    )
-    return np.stack([*np.nonzero(kept), *(count[among] for count in counts)], axis=1)
-
-
-def _related(a: np.ndarray, b: np.ndarray, table: np.ndarray, minimum: float) -> np.ndarray:
-    distance = _where_called(a.clip(0) ** 2, b) + _where_called(b.clip(0) ** 2, a).T - 2 * table
-    return distance <= (0.5 - minimum) * 4 * np.minimum(_where_called(a == 1, b), _where_called(b == 1, a).T)
-
-
-def _where_called(values: np.ndarray, other: np.ndarray) -> np.ndarray:
-    """The sum of each row of `values` over the markers called in each sample of `other`."""
-    called = other != MISSING
-    return product(values, called[:1] if called.all() else called)
+def _pairs(question: Question) -> np.ndarray:
+    """Band by band, since the counts of all pairs would take gigabytes."""
+    a, b, found = genotypes(question.a), genotypes(question.b), []
+    for top in range(0, len(a), BAND):
+        rows, *others = pairs_of(a[top : top + BAND], b, False, question.minimum)
+        found.append(np.stack([top + rows, *others], axis=1))
+    pairs = np.concatenate(found)
+    return pairs[pairs[:, 0] < pairs[:, 1]] if question.within else pairs

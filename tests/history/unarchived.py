@@ -13,10 +13,12 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from typing import Any
 
+from kinmul.ledger.connect import short_connection
 from tests.cluster import Cluster, Node, wait_until
 from tests.history import faults
 from tests.history.load import MINIMUM, TIMEOUT_S
-from tests.history.record import Fault, History, Recorder
+from tests.history.record import Fault, History
+from tests.history.recorder import Recorder
 from tests.history.truth import Recipe
 from tests.history.user import User
 
@@ -40,7 +42,7 @@ class Hoarder:
         with cluster.connect() as admin:
             self.user = User(name, cluster.url, admin.add_user(name), recorder, TIMEOUT_S)
         recorder.call("begin", "admin", {}, lambda: {"users": [name]})
-        self._random = random.Random(seed)
+        self._config, self._random = cluster.config, random.Random(seed)
 
     def upload(self) -> list[str]:
         """Three cohorts, which the workers then have in their caches."""
@@ -61,9 +63,9 @@ class Hoarder:
         ]
         for job in jobs:
             report = self._finish(job)
-            empty = self.user.client.job(job).result().manifest.empty_chunks  # these need no archiving
-            # An empty tile that shares its segment with a full one waits with it.
-            assert report["tiles"]["archived"] <= empty < report["tiles"]["total"], report
+            assert report["tiles"]["archived"] == self._needing_no_archive(job) < report["tiles"]["total"], (
+                report
+            )
             self.user.recorder.call(HELD, self.user.name, {"job": job}, lambda report=report: report["epoch"])
         reusing = self._submit(b, a, reuse=True)
         assert self._finish(reusing)["reused"]
@@ -71,6 +73,13 @@ class Hoarder:
             pool.map(self.user.delete, [jobs.pop(0), jobs.pop()][: self._random.randint(1, 2)])
             pool.map(self.user.delete_cohort, self._random.sample([a, b, c], 2))
         return [reusing, *jobs]
+
+    def _needing_no_archive(self, job: str) -> int:
+        """The tiles of segments that are wholly empty. A segment is archived as one."""
+        full = self.user.client.job(job).result().manifest.chunks.keys()
+        with short_connection(self._config) as ledger:
+            segments = ledger.execute("SELECT tile || following FROM segments WHERE job_id = %s", [job])
+            return sum(len(tiles) for [tiles] in segments if full.isdisjoint(tiles))
 
     def _upload(self, recipe: Recipe) -> str | None:
         return call.got["id"] if (call := self.user.upload(recipe)).ok else None

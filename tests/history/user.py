@@ -5,14 +5,15 @@ from typing import Any
 
 import kinmul
 from kinmul.protocol.models import Submission
-from tests.history.record import Call, Recorder
+from tests.blackbox.calls import pages
+from tests.history.record import Call
+from tests.history.recorder import Recorder
 from tests.history.truth import REAL_SIZE, Matrix, Recipe, fingerprint, genotypes, projected
 
 REPORTED = (
     *("id", "key", "user", "a", "b", "state", "plan", "owner", "epoch", "stripes", "stripes_done"),
     *("waiting_for", "quarantined", "reused", "repairing", "error", "tiles"),
 )
-PAGE = 1000
 
 
 def report(job: Any) -> dict[str, Any]:
@@ -115,9 +116,7 @@ class User:
 
     def inventory(self, limit: int | None = None) -> Call:
         def act() -> dict[str, Any]:
-            found = page = self.client.jobs(limit=limit or PAGE)
-            while len(page) == PAGE:
-                found = found + (page := self.client.jobs(limit=PAGE, before=page[-1].id))
+            found = self.client.jobs(limit=limit) if limit else pages(self.client.jobs)
             jobs = {job.id: job.info.key for job in found}
             return {"jobs": jobs, "cohorts": {one.id: one.info.user for one in self.client.cohorts()}}
 
@@ -138,9 +137,7 @@ class User:
 
     def audit_log(self) -> Call:
         def act() -> list[tuple[str | None, str, str]]:
-            found = page = self.client.audit_log(limit=PAGE, everyone=True)
-            while len(page) == PAGE:
-                found = found + (page := self.client.audit_log(limit=PAGE, before=page[-1].id, everyone=True))
+            found = pages(self.client.audit_log, everyone=True)
             return list({(entry.actor, entry.action, entry.subject) for entry in found})
 
         return self.recorder.call("audit-log", self.name, {}, act)
