@@ -1,0 +1,107 @@
+"""A pytest plugin that decides when each file runs, and in which of xdist's processes.
+
+A cluster mostly waits for timers, but needs its cores at once when they run out. So only `--clusters`
+processes take any file. The others take only files that compute, each of which needs one core.
+"""
+
+from pathlib import Path
+
+import pytest
+from xdist.scheduler import LoadFileScheduling
+from xdist.workermanage import WorkerController
+
+TESTS = Path(__file__).parent
+
+# Paths under tests/, or their beginnings. These start first, or the run would end with one of them alone.
+# `make test` prints each file's time.
+LONGEST = (
+    "store/test_catching_up.py",
+    "history/test_half_alive_replicated.py",
+    "history/test_half_alive_single.py",
+    "store/test_on_machines.py",
+    "ops/test_rejoining.py",
+    "test_safeguards.py",
+    "check/test_mutants.py",
+    "scheduling/test_simulated.py",
+    "worker/test_drills.py",
+    "history/test_replicated.py",
+    "store/test_successive_faults.py",
+    "store/test_operating.py",
+    "store/test_late_requests.py",
+    "archive/test_waiting.py",
+    "coordinator/test_changing_pool.py",
+    "store/test_room.py",
+    "api/test_erasure.py",
+    "ceph/test_history.py",
+    "api/test_fuzzing.py",
+    "coordinator/test_carrying_on.py",
+    "store/test_replicated.py",
+    "store/test_erasing.py",
+    "history/test_unarchived.py",
+    "worker/test_rot.py",
+    "ceph/test_rgw.py",
+    "archive/test_surviving.py",
+    "ops/test_standby_head.py",
+    "history/test_single.py",
+    "steps/test_job.py",
+    "pc_relate/test_job.py",
+    "folder/test_conversion.py",
+    "upgrade/",
+    "store/",
+    "worker/",
+    "ops/",
+    "reducers/",
+    "steps/",
+    "scheduling/",
+)
+COMPUTING = (
+    "budgets/",
+    "check/",
+    "coding/",
+    "genotypes/",
+    "kernel/",
+    "planning/",
+    "scheduling/",
+    "steps/test_pca.py",
+    "steps/test_thin.py",
+    "test_safeguards.py",
+)
+
+
+def pytest_addoption(parser: pytest.Parser) -> None:
+    parser.addoption("--clusters", type=int, help="With -n: further processes take only files that compute.")
+
+
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    starts = [f"{TESTS}/{name}" for name in LONGEST] + [""]
+    items.sort(
+        key=lambda item: next(at for at, start in enumerate(starts) if str(item.path).startswith(start))
+    )
+
+
+@pytest.hookimpl(optionalhook=True)
+def pytest_xdist_make_scheduler(config: pytest.Config, log) -> LoadFileScheduling | None:
+    return LimitedClusters(config, log) if config.option.clusters else None
+
+
+class LimitedClusters(LoadFileScheduling):
+    def __init__(self, config: pytest.Config, log) -> None:
+        super().__init__(config, log)
+        self._with_clusters: set[WorkerController] = set()
+
+    def _assign_work_unit(self, node: WorkerController) -> None:
+        """Files that compute are left to the other processes for as long as there is anything else to do."""
+        self._with_clusters.intersection_update(self.nodes)  # one may have crashed
+        if len(self._with_clusters) < self.config.option.clusters:
+            self._with_clusters.add(node)
+        only_computes = node not in self._with_clusters
+        if file := next((file for file in self.workqueue if _computes(file) == only_computes), None):
+            self.workqueue.move_to_end(file, last=False)
+        if only_computes and not file:
+            node.shutdown()
+        else:
+            super()._assign_work_unit(node)
+
+
+def _computes(file: str) -> bool:
+    return file.removeprefix("tests/").startswith(COMPUTING)
