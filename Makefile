@@ -8,7 +8,7 @@ TEST_JOBS ?= $(shell $(PYTHON) -c "import os; print(max(1, min(12, len(os.sched_
 # Each process imports all the tests, which takes some ten seconds of CPU.
 QUICK_JOBS ?= $(shell $(PYTHON) -c "import os; print(min(16, len(os.sched_getaffinity(0))))")
 
-.PHONY: install demo test stress quick docs lint format pin
+.PHONY: install demo test stress quick figures docs lint format pin
 
 install: .venv/installed
 
@@ -41,6 +41,16 @@ stress: install
 # Every test that starts no node.
 quick: install
 	$(BIN)/pytest --quick -q -rfE -n $(QUICK_JOBS) --dist worksteal
+
+# The README's table of speeds; see benchmarks/README.md.
+figures: install build/sgkit/installed
+	$(BIN)/python -m benchmarks.file_to_file --sgkit build/sgkit/bin/python $(FIGURES)
+
+# sgkit needs older versions of some packages than kinmul does.
+build/sgkit/installed: $(BIN)/uv
+	$(PYTHON) -m venv build/sgkit
+	$(BIN)/uv pip install --quiet --compile-bytecode --python build/sgkit/bin/python 'sgkit[plink]==0.10.0' threadpoolctl
+	touch $@
 
 # The API reference, from the docstrings.
 DOCS ?= build/reference

@@ -1,79 +1,102 @@
 """Seconds to read each format of genotypes into hashed chunks, beside the one step that no reader can avoid.
 
 It needs plink2, and no cluster. Each reading is in a fresh process, with the command's settings, on the cores
-that this process may use. A floor is timed on one thread, so compare it with the CPU seconds.
+that this process may use. A floor is in CPU seconds.
 """
 
 import argparse
 import json
 import statistics
-import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from pathlib import Path
 
+import bed_reader
 import numpy as np
+import zarr
 from isal import igzip
+from numcodecs import blosc
 
-from benchmarks.file_to_file import CORES, write_bed
+from benchmarks.commands import CORES, PROGRAMS, Shell
+from benchmarks.inputs import write_bed
 
-READ = """
-import json, os, sys, time
-os.environ["OPENBLAS_NUM_THREADS"] = "1"
-from kinmul.cli import main
-main._tune_for_one_command()
-import numpy
-from kinmul.data.chunks import digest
-from kinmul.data.cohorts.sources import open_source
-name = sys.argv[1]
-given = numpy.load(name.removeprefix("array:")) if name.startswith("array:") else name
-began, before = time.monotonic(), time.process_time()
-source = open_source(given, missing="pairwise")
-digests = list(source.each_chunk(lambda rows, _: digest(rows.reshape(-1).data), source.spans()))
-print(json.dumps([time.monotonic() - began, time.process_time() - before, digest("".join(digests).encode())]))
-"""
-EXPORTS = {"a.pgen": ["--make-pgen"], "a.vcf.gz": ["--export", "vcf", "bgz"], "a.bcf": ["--export", "bcf"]}
+EXPORTS = {
+    "a.pgen": "--make-pgen",
+    "a.vcf": "--export vcf",
+    "a.vcf.gz": "--export vcf bgz",
+    "a.bcf": "--export bcf",
+}
+NAMES = "a.bed", *EXPORTS, "a.vcz", "a.npy", "array:a.npy"
 
 
-def write_all(folder: Path, samples: int, markers: int, plink2: str) -> None:
-    import bed_reader
-
-    write_bed(folder / "a.bed", samples, markers, 0.01, seed=samples)
+def write_all(shell: Shell, samples: int, markers: int, plink2: str) -> None:
+    write_bed(shell.folder / "a.bed", samples, markers, 0.01)
     for words in EXPORTS.values():
-        argv = [plink2, "--bfile", "a", "--memory", "8000", *words, "--out", "a"]
-        subprocess.run(argv, cwd=folder, check=True, stdout=subprocess.DEVNULL)
-    calls = bed_reader.open_bed(folder / "a.bed").read(dtype="int8", order="C")
-    np.save(folder / "a.npy", np.maximum(calls, -1, out=calls))
+        shell.run(plink2, "--bfile", "a", "--memory", 2000, *words.split(), "--out", "a")
+    calls = bed_reader.open_bed(shell.folder / "a.bed").read(dtype="int8", order="C")
+    np.save(shell.folder / "a.npy", np.maximum(calls, -1, out=calls))
+    write_vcz(shell.folder / "a.bed")
+
+
+def write_vcz(bed: Path) -> None:
+    """Converts it to VCF Zarr, in bit-shuffled chunks of 1,000 markers by 10,000 samples."""
+    file = bed_reader.open_bed(bed)
+    (samples, markers), group = file.shape, zarr.open_group(bed.with_suffix(".vcz"), mode="w", zarr_format=2)
+    genotypes = group.create_array(
+        "call_genotype",
+        shape=(markers, samples, 2),
+        dtype="i1",
+        chunks=(1000, min(samples, 10_000), 2),
+        compressors=blosc.Blosc("zstd", 3, blosc.BITSHUFFLE),
+    )
+    for first in range(0, markers, 4000):
+        calls = file.read(np.s_[:, first : first + 4000], "int8").T
+        absent = -(calls < 0).view("i1")
+        genotypes[first : first + 4000] = np.stack([(calls > n).view("i1") | absent for n in (1, 0)], axis=2)
+    labels = {
+        "sample_id": file.iid,
+        "contig_id": ["1"],
+        "variant_id": file.sid,
+        "variant_contig": [0] * markers,
+        "variant_position": file.bp_position,
+        "variant_allele": np.column_stack([file.allele_2, file.allele_1]),
+    }
+    for name, values in labels.items():
+        group.create_array(name, data=np.array(values))
 
 
 def floor_s(path: Path) -> float:
-    """Reading its bytes, and inflating them if they are compressed."""
-    opener: Callable[..., object] = igzip.open if path.suffix in (".gz", ".bcf") else open
+    """Reading its bytes, and expanding them if they are compressed."""
+    blosc.use_threads = False
     began, buffer = time.process_time(), bytearray(1 << 20)
-    with opener(path, "rb") as file:  # type: ignore[attr-defined]
-        while file.readinto(buffer):
-            pass
+    if path.suffix == ".vcz":
+        buffer = bytearray(1000 * 10_000 * 2)
+        for chunk in path.glob("call_genotype/[0-9]*"):
+            blosc.decompress(chunk.read_bytes(), buffer)
+    else:
+        with (igzip.open if path.suffix in (".gz", ".bcf") else open)(path, "rb") as file:
+            while file.readinto(buffer):
+                pass
     return time.process_time() - began
 
 
 def main(argv: Sequence[str] | None = None) -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser = argparse.ArgumentParser(prog="python -m benchmarks.formats", description=__doc__)
     parser.add_argument("--samples", type=int, nargs="+", default=[500, 16_000])
     parser.add_argument("--markers", type=int, default=60_000)
     parser.add_argument("--rounds", type=int, default=3)
-    parser.add_argument("--python", default=sys.executable, help="that has the kinmul to time")
     parser.add_argument("--plink2", default="plink2")
     options = parser.parse_args(argv)
     for samples in options.samples:
         print(f"{samples:,} x {options.markers:,} on {CORES} cores: wall, CPU, floor")
         with tempfile.TemporaryDirectory() as folder:
-            write_all(Path(folder), samples, options.markers, options.plink2)
+            write_all(shell := Shell(Path(folder)), samples, options.markers, options.plink2)
             hashes = set()
-            for name in "a.bed", *EXPORTS, "a.npy", "array:a.npy":
-                argv = [options.python, "-c", READ, name]
-                runs = [json.loads(subprocess.check_output(argv, cwd=folder)) for _ in range(options.rounds)]
+            for name in NAMES:
+                command = sys.executable, PROGRAMS / "read_chunks.py", name
+                runs = [json.loads(shell.run(*command).output) for _ in range(options.rounds)]
                 walls, cpus, found = zip(*runs, strict=True)
                 hashes.update(found)
                 floor = floor_s(Path(folder, name.removeprefix("array:")))

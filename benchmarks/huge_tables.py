@@ -8,7 +8,6 @@ import argparse
 import asyncio
 import json
 import statistics
-import sys
 import tempfile
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -23,8 +22,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 import kinmul
-from benchmarks.file_to_file import running
-from benchmarks.service import folder
+from benchmarks.service import folder, running
 from kinmul.analyses import storage
 from kinmul.analyses.kinship import PAIR
 from kinmul.config import Config, load
@@ -190,8 +188,8 @@ def main(argv: Sequence[str] | None = None) -> None:
     parser.add_argument("--keep", action="store_true", help="the jobs")
     options = parser.parse_args(argv)
     with folder(None, keep=False) as scratch:
-        directory, command = options.dir or scratch / "cluster", Path(sys.executable).with_name("kinmul")
-        with nullcontext() if options.dir else running(command, directory, 3):
+        directory = options.dir or scratch / "cluster"
+        with nullcontext() if options.dir else running(directory, "--workers", 3):
             for samples in options.samples:
                 measure(directory, options, samples)
 

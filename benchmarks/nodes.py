@@ -2,7 +2,6 @@
 
 import contextlib
 import signal
-import socket
 import subprocess
 import threading
 import time
@@ -154,11 +153,6 @@ def cpu_by_role(nodes: Sequence[Node]) -> dict[str, float]:
 
 def cpu_since(before: Mapping[str, float], nodes: Sequence[Node]) -> dict[str, float]:
     return {role: round(seconds - before[role], 2) for role, seconds in cpu_by_role(nodes).items()}
-
-
-def free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return listener.getsockname()[1]
 
 
 @contextlib.contextmanager

@@ -5,7 +5,7 @@ from typing import Any, get_args
 
 from benchmarks.cohorts import Values
 
-SYSTEMS = {"kinmul": {}, "split-both": {"split_both": True}, "uncoded": {"scheme": "uncoded"}, "dask": {}}
+SYSTEMS = {"kinmul": {}, "split-both": {"split_both": True}, "uncoded": {"scheme": "uncoded"}}
 
 
 def for_submit(system: str) -> dict[str, Any]:
@@ -44,8 +44,6 @@ def add_cluster(parser: argparse.ArgumentParser, *, workers: int) -> None:
     add("--keep", action="store_true", help="keep those folders, for their logs")
     add("--url", help="attach to this kinmul cluster, with an administrator's token in KINMUL_TOKEN")
     add("--checkers", type=int, default=4, help="processes that read and check kinmul's tables")
-    add("--dask-scheduler", metavar="ADDRESS", help="attach to this Dask cluster")
-    add("--dask-tile", type=int, default=500, help="side of the smallest tile that gets a Dask task")
 
 
 def add_data(parser: argparse.ArgumentParser) -> None:

@@ -1,60 +1,28 @@
-"""What a benchmark needs of a system that multiplies cohorts."""
+"""Starts a service on this machine, by the command of any version of kinmul."""
 
 import contextlib
-import math
+import json
 import shutil
 import signal
 import sys
 import tempfile
-from collections.abc import Iterator, Mapping, Sequence
-from dataclasses import dataclass
+import time
+from collections.abc import Iterator
+from datetime import datetime
 from pathlib import Path
-from typing import Any, Protocol
+from typing import Any
 
-from benchmarks.cohorts import Cohort
-from benchmarks.nodes import Node
+from benchmarks import nodes
+from benchmarks.commands import KINMUL, Run, Shell
+from benchmarks.inputs import write_bed
 
+_START_S = 600
 
-@dataclass(frozen=True)
-class Uploaded:
-    cohort: Cohort
-    handle: Any
-
-
-@dataclass(frozen=True)
-class Answer:
-    a: Cohort
-    b: Cohort
-    handle: Any
-
-
-class Service(Protocol):
-    """Usable from many threads. Whatever goes wrong is raised, and counts against the service."""
-
-    nodes: Sequence[Node]  # empty when attached to a cluster elsewhere
-
-    def enrol(self, user: str) -> None: ...
-
-    def upload(self, user: str, cohort: Cohort, name: str | None = None) -> Uploaded: ...
-
-    def multiply(
-        self, user: str, a: Uploaded, b: Uploaded, timeout_s: float, options: Mapping[str, Any]
-    ) -> Answer:
-        """Returns as soon as the table is there, without reading it."""
-
-    def describe(self, answer: Answer) -> dict[str, Any]:
-        """The service's own account: `cpu_s` by phase, and `plan`, `reused`, `workers` and times if it
-        has them.
-        """
-
-    def wrong_entries(self, answer: Answer, most: float = math.inf) -> int:
-        """Of a table with more than `most` entries, it may read only so many, in random blocks."""
-
-    def discard(self, thing: Answer | Uploaded) -> None: ...
+Cluster = dict[str, Any]  # what `kinmul up` writes to cluster.json
 
 
 @contextlib.contextmanager
-def folder(parent: str | None, *, keep: bool) -> Iterator[Path]:
+def folder(parent: str | None = None, *, keep: bool = False) -> Iterator[Path]:
     """A home for a local cluster."""
     path = Path(tempfile.mkdtemp(prefix="bench-", dir=parent))
     path.chmod(0o755)  # under root, PostgreSQL runs as another user
@@ -68,6 +36,48 @@ def folder(parent: str | None, *, keep: bool) -> Iterator[Path]:
             say(f"kept {path}")
         else:
             shutil.rmtree(path, ignore_errors=True)
+
+
+@contextlib.contextmanager
+def running(directory: Path, *options: object, kinmul: Path = KINMUL) -> Iterator[Cluster]:
+    """Runs `kinmul up` with these options."""
+    log, listing = directory / "up.log", directory / "cluster.json"
+    up = nodes.Node("up", list(map(str, (kinmul, "up", "--dir", directory, *options))), log)
+    try:
+        deadline = time.monotonic() + _START_S
+        while not listing.exists():
+            if not up.alive or time.monotonic() > deadline:
+                raise RuntimeError(f"kinmul up did not come up:\n{log.read_text()[-2000:]}")
+            time.sleep(0.1)
+        yield json.loads(listing.read_text())
+    finally:
+        nodes.stop([up])
+
+
+@contextlib.contextmanager
+def for_commands(kinmul: Path, workers: int) -> Iterator[dict[str, str]]:
+    """Yields the variables by which commands find a new service, which has run one tiny job."""
+    with folder() as home, running(home, "--workers", workers, kinmul=kinmul) as cluster:
+        variables = {"KINMUL_URL": cluster["url"], "KINMUL_TOKEN": cluster["token"]}
+        with folder() as scratch:
+            write_bed(scratch / "tiny.bed", 500, 1000)
+            Shell(scratch, variables).run(kinmul, "multiply", "tiny.bed", "--out", "tiny.npy")
+        yield variables
+
+
+def stages(run: Run, job: dict[str, Any]) -> tuple[float, float, float]:
+    """Divides a command's seconds into those before its job was accepted, until it ended, and after."""
+    accepted, ended = (
+        datetime.fromisoformat(job[key]).timestamp() - run.began for key in ("accepted_at", "ended_at")
+    )
+    return accepted, ended - accepted, run.seconds - ended
+
+
+def delete(shell: Shell, kinmul: Path, job: dict[str, Any]) -> None:
+    """Deletes a job and its cohorts, so that no archiving disturbs what is timed next."""
+    shell.run(kinmul, "delete", job["id"])
+    for cohort in {job["a"], job["b"]} - {None}:
+        shell.run(kinmul, "cohorts", "delete", cohort)
 
 
 def say(message: str) -> None:

@@ -6,6 +6,8 @@ import subprocess
 import sys
 import time
 from collections.abc import Sequence
+from concurrent.futures import ProcessPoolExecutor
+from multiprocessing import get_context
 from pathlib import Path
 
 import bed_reader
@@ -13,6 +15,7 @@ import numpy as np
 
 import kinmul
 from benchmarks import options
+from benchmarks.inputs import write_bed
 from benchmarks.on_kinmul import open_kinmul
 from benchmarks.service import folder, say
 
@@ -25,18 +28,6 @@ def arguments(argv: Sequence[str] | None) -> argparse.Namespace:
     parser.add_argument("--markers", type=int, default=60_000)
     options.add_cluster(parser, workers=4)
     return parser.parse_args(argv)
-
-
-def write_bed(path: Path, samples: int, markers: int) -> None:
-    """Random calls, none of them missing."""
-    random, width = np.random.default_rng(), -(-samples // 4)
-    with path.open("wb") as file:
-        file.write(b"\x6c\x1b\x01")
-        for _ in range(markers):
-            calls = np.frombuffer(random.bytes(width), np.uint8)
-            file.write(calls | ((calls & 0x55) << 1))  # 01, a missing call, becomes 11
-    path.with_suffix(".fam").write_text("".join(f"family{n} sample{n} 0 0 0 -9\n" for n in range(samples)))
-    path.with_suffix(".bim").write_text("".join(f"1 rs{n} 0 {n + 1} A G\n" for n in range(markers)))
 
 
 def upload(path: Path, url: str, token: str) -> tuple[str, float, int]:
@@ -70,7 +61,8 @@ def main(argv: Sequence[str] | None = None) -> None:
     with open_kinmul(asked) as service, folder(asked.scratch, keep=False) as scratch:
         path = scratch / "cohort.bed"
         say(f"writing {asked.samples:,} x {asked.markers:,}")
-        write_bed(path, asked.samples, asked.markers)
+        with ProcessPoolExecutor(1, get_context("spawn")) as apart:  # a child's peak begins at its parent's
+            apart.submit(write_bed, path, asked.samples, asked.markers).result()
         cohort_id, seconds, peak = upload(path, service.url, service.token)
         if not arrived_intact(service.administrator, cohort_id, path):
             sys.exit("the stored cohort differs from the file")

@@ -9,7 +9,7 @@ On virtual machines: workers on **one-core machines with 4 GB**, 6 one-core coor
 copies, one ledger, no TLS. A core multiplies about 1,100 G a second. The network is tunnelled: a worker's link gives about
 120 MB/s, and moving a gigabyte costs several CPU seconds. Processors differ by up to a factor of two. **Each figure is from one run**,
 and every entry of every table was checked: none was wrong. Impaired means that a changing 5% of the machines were paused, slowed or
-rebooting. [benchmarks](../benchmarks/README.md#on-separate-machines) has the commands and the records, and
+rebooting. benchmarks (`benchmarks/README.md` at 9484253) has the commands and the records, and
 [the journal](the-tail-at-600-workers.md) the reasons for what was missed.
 
 ### Traffic on 600 workers
@@ -24,7 +24,7 @@ Four to each of 150 machines, at `6077f9c` with a first form of the bounds on se
 | impaired | 1.51 / 6.50 | 4.49 / 15.88 | 13.2 / 69.9 |
 | p99 against healthy; the aim is 1.10x or 1 s | **1.23x, +1.2 s: missed** | **1.102x: just missed** | **1.41x: missed** |
 
-![Turnaround by size class](../docs/images/traffic-600-workers.png)
+![Turnaround by size class](images/traffic-600-workers.png)
 
 The typical job is a tenth slower. The large class's p99 comes from one pile-up of the largest jobs, which fills the pool.
 
@@ -39,7 +39,7 @@ few jobs, p99 is the worst or the second worst.
 | Dask, float32 | 3.2 / 9.2 | 6.3 / 46.7 | 59.0 / 173.5 |
 | kinmul's p99 over Dask's; the aim is a third | **0.82: missed** | 0.16 | 0.22 |
 
-![The rivals' turnaround](../docs/images/traffic-600-workers-rivals.png)
+![The rivals' turnaround](images/traffic-600-workers-rivals.png)
 
 Dask uploads, checks and stores nothing. It needs about ten times the CPU, so this traffic overloads it, and its large jobs' times are
 mostly queueing. One of its warm-up jobs did not end within 300 s.

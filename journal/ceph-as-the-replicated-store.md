@@ -22,7 +22,7 @@ What is ours: the configuration, the bucket and its quota, [when a node may join
 
 ## On 21 machines
 
-With TLS, three store nodes of two cores and 14 workers, at `e18f2cb`. [The results](../benchmarks/results/ceph-on-machines/README.md) have every run. The network runs through tunnels
+With TLS, three store nodes of two cores and 14 workers, at `e18f2cb`. The results (`benchmarks/results/ceph-on-machines/README.md` at 9484253) have every run. The network runs through tunnels
 and the machines differ, so only the comparison counts. The two stores took turns, three runs each, and every table was exact.
 
 | seconds: median; 90th percentile; worst | SeaweedFS's cluster, two copies | Ceph, three copies |

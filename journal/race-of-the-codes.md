@@ -73,7 +73,7 @@ So the evidence that insurance pays for its CPU is weak; it stays because a stal
 ## Against numpy, Dask and the yardstick
 
 At 616449f, quiet, 16,000 x 16,000 x 60,000, every entry checked: five rounds in turn, and three for uniform values, which need two primes.
-[benchmarks/README.md](../benchmarks/README.md#the-figures-for-one-machine) has the commands, and `benchmarks/results/one-machine/` every run.
+`benchmarks/README.md` at 9484253 has the commands, and `benchmarks/results/one-machine/` every run.
 
 | median, worst | warm, s | cold, s | warm, CPU-s | uniform, s | uniform, CPU-s |
 | --- | --- | --- | --- | --- | --- |

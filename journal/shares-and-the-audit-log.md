@@ -30,7 +30,7 @@ On a ledger of a million jobs, 107,000 shares and 2.1 million entries (868 MB wi
 | a reader's first manifest | 1.9 | 3.4 |
 | the next within a minute | 1.5 | 2.1 |
 
-Through the API ([all routes](../benchmarks/results/long-history/with-audit-log.txt), by `benchmarks.long_history`) a page of the log took
+Through the API (all routes (`benchmarks/results/long-history/with-audit-log.txt` at 9484253), by `benchmarks.long_history`) a page of the log took
 4 to 7 ms with any filter, and a search that finds nothing 124 ms. Erasing the user with 29% of the history held the request for 1.1 s.
 That call removes all of the user's shares, about 30,000 here, so by proportion five times as many would pass the ledger's deadline.
 

@@ -51,7 +51,7 @@ start while all coordinators are down, but then it has no work either.
 `39cfc5a` has stock Ray, HTTP between workers and the stock store, and still the old scheduler. It ran in turn with `3f03ce4`, three times each
 and with no warm-up, on 32 cores that ran nothing else. Each run was one product of 16,000 x 16,000 x 60,000 on 16 workers, cold and warm, and then
 15 s of traffic that kept the pool a fifth busy. Every entry of every table was right.
-[The commands and their output](../benchmarks/results/one-machine/stock-ray.txt).
+The commands and their output (`benchmarks/results/one-machine/stock-ray.txt` at 9484253).
 
 | | `3f03ce4`, runs 1, 3, 5 | `39cfc5a`, runs 2, 4, 6 | ratio of the medians |
 | --- | --- | --- | --- |

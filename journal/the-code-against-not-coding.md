@@ -6,7 +6,7 @@ There were two series on 127 virtual machines. The machines of the second were a
 ## The second series
 
 Rare variants. Seconds from submission: median and worst, with the number of runs. The versions took turns: new, old, new, old, new, old, new.
-[Every run](../benchmarks/results/reference-pool) is in the files named `final`. Bold misses its aim.
+Every run (`benchmarks/results/reference-pool` at 9484253) is in the files named `final`. Bold misses its aim.
 The machines' memory was touched once beforehand, and each version's first small job after a start was not counted.
 
 | | 3f03ce4, done | now, done | gain; the aim is 2 | archived | downloaded: old, new | a block at done |
@@ -95,7 +95,7 @@ and 1.34 s for 18 groups with 1,024 x 1,024. The workers ended their multiplying
 **The setting.** 110 one-core workers, 12 two-core store nodes, two coordinators, a head and a ledger, each on its own virtual machine, without TLS.
 Links were capped at 120 MB/s, the client's too. The network is tunnelled, so bytes also cost CPU, and processors differ by up to a factor of two.
 The data are *rare* variants, 60,000 markers; common ones were not run here. The commands are `benchmarks.real_sizes` and `benchmarks.stragglers`, and
-[every run](../benchmarks/results/reference-pool) is kept. The versions took turns on the same machines: new, old, new, old.
+every run (`benchmarks/results/reference-pool` at 9484253) is kept. The versions took turns on the same machines: new, old, new, old.
 
 No entry that was compared was wrong. Tables that were downloaded were compared in full, and the others by a few blocks and their tiles' hashes. Of the new version's
 two tables of 200,000², nothing was compared, because that run ended at a full store (below). Their times come from its output and the job's report.

@@ -4,7 +4,7 @@
 
 **The aim.** 16,000² x 60,000 of common variants, both inputs encoded, at least 5 times as fast as numpy's bare float32 product, at no more
 than 1.35 times the CPU of uncoded tiles. The machine had 32 virtual cores of an AMD EPYC with AVX2 only, and ran nothing else. With no kernel forced on it,
-OpenBLAS chose Haswell, which is right for that CPU. Every entry of every table was checked. [The runs](../benchmarks/results/one-machine/grid-code.csv).
+OpenBLAS chose Haswell, which is right for that CPU. Every entry of every table was checked. The runs (`benchmarks/results/one-machine/grid-code.csv` at 9484253).
 
 **The first run missed:** 4.38 s on 30 workers against numpy's 20.6, or 4.7 times. Products took 84 of its 126 CPU-seconds, and the machine was nearly full.
 
@@ -44,6 +44,6 @@ The CPU includes the archiving that is done until a quarter of a second after th
 ## The coordinator's share
 
 In the 256-of-300 job with 44 workers frozen, the coordinator used 0.86% of the CPU, where the aim is under 2%. The head, which runs Ray's driver, used
-1.35%, so the two together are over 2%. That is one run: a second was cut off by our time limit of 165 s, where the first had taken 152. [The output](../benchmarks/results/one-machine/frozen-nodes.txt).
+1.35%, so the two together are over 2%. That is one run: a second was cut off by our time limit of 165 s, where the first had taken 152. The output (`benchmarks/results/one-machine/frozen-nodes.txt` at 9484253).
 To look for a hang, the same job later ran on the real scheduler in simulated time, with 44 workers stalled at a random moment. All 17 runs ended, within 7.7 to 8.4 simulated seconds
 against 6.1 with none stalled. That does not clear the workers' code, and the real run was not repeated.

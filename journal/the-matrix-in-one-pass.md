@@ -57,7 +57,7 @@ A spare's weights make the rarest markers' terms too large for one pass, so its 
 ## Against plink2
 
 Files to answer, in turn on the same 32 cores, with OpenBLAS for plink2. In every round all entries were within 1.2·10⁻⁷ and the counts were the same.
-[Every run](../benchmarks/results/one-machine/grm-against-plink2.txt) is kept.
+Every run (`benchmarks/results/one-machine/grm-against-plink2.txt` at 9484253) is kept.
 
 | genotypes | plink2's threads | rounds | kinmul, median (worst) | plink2, median (best) | worst ratio in a round |
 | --- | --- | --- | --- | --- | --- |

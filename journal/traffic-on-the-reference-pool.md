@@ -28,7 +28,7 @@ so that three jobs failed and one table could not be read. [Jobs now wait for ro
 
 ## Second series: 120 jobs in 600 s
 
-The machines were 20 to 24% busy. They were also faster than those of the first series, so compare only within a series. [The records](../benchmarks/results/reference-pool/traffic) are kept.
+The machines were 20 to 24% busy. They were also faster than those of the first series, so compare only within a series. The records (`benchmarks/results/reference-pool/traffic` at 9484253) are kept.
 The first two rows are the first 80 jobs, at `e42e8f0` with change 3.
 
 | seconds, p50 / p99 | small | medium, with lookups | large, worst |

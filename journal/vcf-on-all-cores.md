@@ -25,7 +25,7 @@ line, which [the earlier fuzzing](damaged-genotype-files.md) had not. That is a 
 
 ## Measured
 
-Reading takes 9 s of CPU for the vcf.gz, and 6 s for the BCF. From the file to the related pairs, in turn with plink2 on the same cores, with the same answers ([all runs](../benchmarks/results/one-machine/vcf-against-plink2.txt)):
+Reading takes 9 s of CPU for the vcf.gz, and 6 s for the BCF. From the file to the related pairs, in turn with plink2 on the same cores, with the same answers (all runs (`benchmarks/results/one-machine/vcf-against-plink2.txt` at 9484253)):
 
 | 10,000 x 60,000 | rounds | kinmul | plink2 |
 | --- | --- | --- | --- |

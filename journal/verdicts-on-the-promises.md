@@ -130,7 +130,7 @@ Half of all jobs were last seen unfinished within 1.1 s of their acceptance, and
   Without faults and load such a job took 2.5 to 17 s. Three likely causes have been fixed since ([slow connections](decoders-need-time-to-connect.md), [H1](bugs/H1-a-cut-off-machine-stops-a-textbook-job.md), [H7](bugs/H7-a-short-pause-of-a-head-restarts-jobs.md)), but the run has not been repeated.
 - **Ten were small jobs** that took up to 130 s, all accepted within half a minute of a power cut of everything, after which 330 workers had to start ([R1](bugs/R1-small-jobs-were-slow-after-a-power-cut-of-330-workers.md)). **Two were wide kinship jobs** that advanced, but took 100 and 300 s.
 
-The store on Ceph was checked at `e18f2cb`, [on 21 machines](../benchmarks/results/ceph-on-machines/README.md). Nine faults struck its nodes during 2,407 jobs, and no promise was broken.
+The store on Ceph was checked at `e18f2cb`, on 21 machines (`benchmarks/results/ceph-on-machines/README.md` at 9484253). Nine faults struck its nodes during 2,407 jobs, and no promise was broken.
 
 **Not checked on separate machines:** your own PostgreSQL or S3; any fix after the move to Ceph; rotting disks; two lost disks of one role at once; erasure from the disks; more than 330 workers or 45,000 samples; sparse answers and
 relationship matrices of real size; and the default cluster of one ledger and one store. The record cannot show which replies a

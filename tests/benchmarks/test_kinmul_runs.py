@@ -7,9 +7,9 @@ from functools import partial
 
 import pytest
 
-from benchmarks import compare, full_size, one_job, plot, results, traffic, workload
+from benchmarks import compare, results, stragglers, traffic, workload
 from benchmarks.cohorts import Cohort, Population
-from benchmarks.on_kinmul import open_kinmul
+from benchmarks.on_kinmul import blocks, open_kinmul
 
 TINY = ["--markers", "600", "--workers", "6"]
 TRAFFIC = [
@@ -31,7 +31,7 @@ TRAFFIC = [
 ]
 
 
-def test_impaired_traffic_is_all_answered_checked_and_drawn(tmp_path):
+def test_impaired_traffic_is_all_answered_and_checked(tmp_path):
     out = tmp_path / "traffic-tiny"
     assert traffic.main(["impaired", *TRAFFIC, "--out", str(out), "--slow", "0"]) == 0
     run = results.load(out / "0-impaired-kinmul-0.json")
@@ -40,13 +40,11 @@ def test_impaired_traffic_is_all_answered_checked_and_drawn(tmp_path):
     assert run.cpu_s["worker"] > 0
     records = [json.loads(path.read_text()) for path in (out / "0-impaired-kinmul").iterdir()]
     assert {each["report"]["id"] for each in records if each["timeline"]} == {job.id for job in run.jobs}
-    plot.main(["--results", str(tmp_path), "--out", str(tmp_path)])
-    assert (tmp_path / "traffic-tiny.png").read_bytes().startswith(b"\x89PNG")
 
 
 @pytest.fixture(scope="module")
 def service():
-    with open_kinmul(one_job.arguments(TINY)) as opened:
+    with open_kinmul(stragglers.arguments(TINY)) as opened:
         yield opened
 
 
@@ -57,11 +55,12 @@ def attach(service, monkeypatch):
 
 
 def test_contenders_take_turns_with_their_own_codes(attach, tmp_path):
-    words = "kinmul split-both uncoded self p=2,q=1 --rows 300 --columns 200 --rounds 1"
-    one_job.main([*words.split(), *attach, "--out", str(tmp_path / "race.json")])
-    timings = json.loads((tmp_path / "race.json").read_text())["timings"]
-    assert timings["uncoded"][0]["plan"].startswith("uncoded")
-    assert timings["p=2,q=1"][0]["plan"].startswith("polynomial 2x1")
+    words = "draw --systems kinmul split-both uncoded p=2,q=1 --samples 300 --healthy 1 --trials 1"
+    out = tmp_path / "runs"
+    assert stragglers.main([*words.split(), *attach, "--out", str(out)]) == 0
+    plans = {run["system"]: run["plan"] for run in map(json.loads, out.read_text().splitlines())}
+    assert plans["uncoded"]["scheme"] == "uncoded"
+    assert [plans["p=2,q=1"][key] for key in ("scheme", "p", "q")] == ["polynomial", 2, 1]
 
 
 def test_uploads_and_archives_are_timed(attach, tmp_path):
@@ -75,23 +74,12 @@ def test_uploads_and_archives_are_timed(attach, tmp_path):
     assert sum(job.upload_bytes for job in jobs) == sum(round(each.samples * 0.003) * 150 for each in new)
 
 
-def test_a_cohort_with_itself_is_checked_in_a_stream(attach):
-    assert full_size.main([*attach, "--samples", "900"]) == 0
-
-
-def test_several_readers_check_what_they_read(attach):
-    """In a process of its own, since it forks."""
-    words = ["-m", "benchmarks.readers", *attach, "--samples", "300", "--readers", "2", "--seconds", "0.1"]
-    run = subprocess.run([sys.executable, *words], check=True, stdout=subprocess.PIPE, timeout=240)
-    assert json.loads(run.stdout)["readers"] == 2
-
-
 def test_a_table_of_other_cohorts_is_found_wrong(service):
-    service.enrol("doubter")
-    a = service.upload("doubter", Cohort(Population(600), 50, (1,)))
-    answer = service.multiply("doubter", a, a, 120, {})
-    assert service.wrong_entries(answer) == 0
-    assert service.wrong_entries(replace(answer, b=replace(a.cohort, seed=(2,)))) > 0
+    a = Cohort(Population(600), 50, (1,))
+    job = service.administrator.submit(service.administrator.upload(a))
+    wanted = blocks(job.result(120))
+    assert service.wrong_in(service.token, job.id, a, a, wanted) == 0
+    assert service.wrong_in(service.token, job.id, a, replace(a, seed=(2,)), wanted) > 0
 
 
 def test_two_drivers_share_one_stock_and_play_every_job_once(attach, tmp_path, capsys):

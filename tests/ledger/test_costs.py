@@ -6,7 +6,6 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from benchmarks.claim_and_commit import QUEUE
 from kinmul.ledger import connect, session
 from kinmul.ledger.database import Database
 from kinmul.ledger.records import archive, ownership, room
@@ -54,6 +53,14 @@ async def test_small_jobs_share_their_claim_and_their_archiving_and_take_no_lock
         await desk.archive()
         assert len(calls) == 2
     assert await ledger.archive.size_bytes() == 0
+
+
+QUEUE = """INSERT INTO jobs (id, table_id, user_name, rank, {0})
+    SELECT 'q-' || n, 'q-' || n, 'bob', n, {0} FROM (SELECT * FROM jobs WHERE state = 'queued') AS one,
+        generate_series(1, 20000) AS n""".format(
+    "request_hash, resolved_hash, content, a, b, transposed, plan, stripes, needs, work, size_class, "
+    "table_bytes, version, state, grid_rows, grid_columns, triangle"
+)
 
 
 async def test_a_claim_reads_no_more_of_a_long_queue_than_it_takes(desk: Desk):

@@ -11,8 +11,6 @@ from unittest import mock
 import msgspec
 import psycopg
 
-from benchmarks import year_of_jobs
-from benchmarks.year_of_jobs import BUSIEST, cohort_id, job_id
 from kinmul.ledger import Ledger, connect, session
 from kinmul.ledger.access.audit import Audit
 from kinmul.ledger.access.sharing import Sharing
@@ -27,7 +25,9 @@ from kinmul.ledger.records.ownership import JobProgress, Ownership
 from kinmul.ledger.records.segments import Segments
 from kinmul.ledger.records.tables import Tables
 from kinmul.ledger.records.upload_chunks import CountedChunk, Upload
+from tests.ledger import year_of_jobs
 from tests.ledger.desk import TILES, Desk, job_request
+from tests.ledger.year_of_jobs import BUSIEST, cohort_id, job_id
 
 # The smallest set that grows with the history is the busiest user's 900 or so cohorts.
 JOBS = 50_000

@@ -5,13 +5,13 @@ from datetime import UTC, datetime, timedelta
 import psycopg
 import pytest
 
-from benchmarks import year_of_jobs
-from benchmarks.year_of_jobs import BUSIEST, cohort_id
 from kinmul.errors import Refused
 from kinmul.ledger import Ledger, connect
 from kinmul.ledger.access.users import User
 from kinmul.ledger.records.erasure import ERASED_PER_PASS, SHARES_PER_CALL
+from tests.ledger import year_of_jobs
 from tests.ledger.desk import Desk
+from tests.ledger.year_of_jobs import BUSIEST, cohort_id
 
 JOBS = 5000
 

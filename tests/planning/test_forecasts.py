@@ -7,9 +7,9 @@ looking at a run below must move that run out of this list, and record a new one
 import statistics
 from pathlib import Path
 
-from benchmarks import forecasts
+from tests.planning import forecasts
 
-RESULTS = Path(forecasts.__file__).parent / "results" / "reference-pool"
+RESULTS = Path(__file__).with_name("recorded_jobs")
 HELD_OUT = [RESULTS / "sizes-third.jsonl", RESULTS / "sizes-final.jsonl"]
 # Jobs that share the pool meet the first limit below and miss the second, since the model is of an idle pool.
 TRAFFIC = RESULTS / "traffic-for-forecasts.json"
