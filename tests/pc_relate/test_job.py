@@ -242,14 +242,34 @@ def test_the_model_is_private_and_a_shared_result_needs_none(cluster, client):
         assert contents(colleague.job(job.id)) == expected
 
 
+def test_the_model_goes_with_its_job_and_a_colleague_can_neither_keep_nor_share_one(cluster, client):
+    request, _ = prepared(client)
+    cohort, token = client.cohort(request.submission.a), client.add_user("borrower")
+    cohort.share_with("borrower")
+    with cluster.connect(token) as borrower:
+
+        def stored():
+            return {each.id for each in borrower.cohorts()} - {cohort.id}
+
+        options = {"min": 0.09, "client": borrower, "method": "pc-relate", "pcs": 2}
+        first, second = (borrower.job(kinmul.kinship(cohort.id, **options).outline.job) for _ in range(2))
+        kept = second.info.b
+        with pytest.raises(kinmul.Refused, match="cannot share"):
+            borrower.cohort(kept).share_with("admin")
+        first.delete()
+        wait_until(lambda: stored() == {kept}, "the deleted job's model to go")
+        cohort.stop_sharing_with("borrower")
+        assert not stored()
+
+
 def test_a_tile_that_rots_is_computed_again_from_other_copies_of_the_cohort_and_its_model(cluster, client):
     calls = families(300, 2000, seed=next(SEEDS))
     job = client.job((pairs := related(client, calls)).outline.job)
     expected = pairs.read()
     job.wait(archived=True)
     related(client, calls)
-    for cohort in (job.info.a, job.info.b):
-        client.cohort(cohort).delete()
+    client.cohort(job.info.a).delete()
+    assert job.info.b not in [each.id for each in client.cohorts()]
     wait_until(lambda: not tile_files(*cluster.workers, job=job), "the workers' copies to go")
     overwrite(cluster, object_of(cluster, job.id, 0), b"rotten")
     with pytest.raises(kinmul.Corrupt, match="of job"):
@@ -261,7 +281,7 @@ def test_a_job_outlives_its_cohorts_and_passes_frozen_workers(cluster, client):
     request, expected = prepared(client, p=2, q=2, workers=6)
     with cluster.holding("multiply"):
         job = request.submit()
-        for cohort in request.uploaded:
+        for cohort in reversed(request.uploaded):
             cohort.delete()
         wait_until(lambda: job.report()["workers"], "the job's workers")
         cluster[job.report()["workers"][0]].freeze()

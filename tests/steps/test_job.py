@@ -72,6 +72,9 @@ def test_a_job_gives_the_bits_of_one_process(client, missing, scheme):
     assert np.array_equal(others.scores, expected[:, 1:]) and np.array_equal(
         others.call_rates, expected[:, 0]
     )
+    loadings = (job := client.job(others.outline.job)).info.b
+    job.delete()
+    wait_until(lambda: loadings not in [each.id for each in client.cohorts()], "the stored loadings to go")
 
 
 def test_an_answer_of_several_tiles_is_archived_reused_private_and_deleted(cluster, client):

@@ -240,6 +240,8 @@ class _Stages:
             missing="pairwise",
             files=(what,),
             steps=tuple(self.steps),
+            temporary=True,
+            made_from=self.cohort.id,
         )
         return self.client.upload(source)
 

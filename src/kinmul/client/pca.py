@@ -154,7 +154,9 @@ def request_projection(
         given = requests.resolve(client, b)
         [cohort] = read_inputs(given, None, replace(reading, autosomes_if_known=not all_chromosomes))
         held, cohort = loadings.match(cohort, reading)
-    stored = requests._store(client, cohort, held, Reading(missing="pairwise"), monitor)
+    stored = requests._store(
+        client, cohort, replace(held, temporary=True), Reading(missing="pairwise"), monitor
+    )
     return requests._request(client, stored, reading, computing, reducer="projection")
 
 

@@ -337,6 +337,7 @@ CREATE TABLE cohorts (
     id_bytes bigint DEFAULT 0 NOT NULL,
     choice text,
     copied boolean DEFAULT false NOT NULL,
+    is_temporary boolean DEFAULT false NOT NULL,
     CONSTRAINT cohorts_check CHECK (((borrowed_from IS NULL) OR (NOT shared))),
     CONSTRAINT cohorts_state_check CHECK ((state = ANY (ARRAY['staging'::text, 'ready'::text, 'deleted'::text, 'inherited'::text, 'collected'::text])))
 )
@@ -850,6 +851,8 @@ CREATE INDEX segments_of_several_tiles ON segments USING btree (job_id) WHERE (f
 CREATE INDEX shares_owner_idx ON shares USING btree (owner);
 
 CREATE INDEX shares_recipient_kind_created_at_idx ON shares USING btree (recipient, kind, created_at);
+
+CREATE INDEX temporary_cohorts ON cohorts USING btree (touched_at) WHERE (is_temporary AND (state = 'ready'::text) AND (name IS NULL) AND (NOT lost_name));
 
 CREATE INDEX tiles_checked_at_idx ON segments USING btree (checked_at) WHERE good;
 

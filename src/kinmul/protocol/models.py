@@ -171,7 +171,8 @@ class NewUpload(RequestBody):
     samples: Count
     markers: Count
     first_chunk: Digest | None = None  # to learn whether you have stored some of these chunks before
-    parent: Name | None = None  # a stored cohort from which workers are to derive the chunks
+    parent: Name | None = None  # a stored cohort that it is made from. Workers can derive its chunks
+    temporary: bool = False  # unless it is given a name, it is deleted with the last job that uses it
     view: NewView | None = None  # those chunks are not to be stored, unless the parent is a view itself
     append_to: Name | None = None  # a cohort of yours, whose newest version these samples are to follow
 

@@ -47,7 +47,14 @@ def upload(
     is_long = chunks.chunk_count(source.samples, source.markers) >= WORTH_RESUMING
     with remembered_key(source, completion) if is_long else nullcontext(uuid.uuid4().hex) as key:
         first = chunks.digest(source.packed(*next(source.spans())).ravel().data)
-        request = models.NewUpload(key=key, samples=source.samples, markers=source.markers, first_chunk=first)
+        request = models.NewUpload(
+            key=key,
+            samples=source.samples,
+            markers=source.markers,
+            first_chunk=first,
+            parent=source.made_from,
+            temporary=source.temporary,
+        )
         cohort = Uploader(service, source, request, id_blocks).run(completion, progress)
     return with_labels(service, cohort, whole.labels, is_own=True)
 

@@ -59,7 +59,7 @@ async def begin_upload(asked: models.NewUpload, user: Caller, service: Served) -
         choice = views.choice_name(asked.view.digest, asked.view.size)
     new = asked.key, samples, asked.markers, size, parent, base.id if base else None, choice
     async with service.turns.of(user.name):
-        upload = await service.ledger.cohorts.begin(user.name, *new)
+        upload = await service.ledger.cohorts.begin(user.name, *new, temporary=asked.temporary)
         if _first_version(upload.base) != _first_version(base):
             raise Refused(
                 "bad-input",
@@ -67,7 +67,7 @@ async def begin_upload(asked: models.NewUpload, user: Caller, service: Served) -
             )
         if upload.state == "staging" and upload.base != base:  # it was cut to follow another version
             await service.ledger.cohorts.delete(user.name, upload.id, only_unfinished=True)
-            upload = await service.ledger.cohorts.begin(user.name, *new)
+            upload = await service.ledger.cohorts.begin(user.name, *new, temporary=asked.temporary)
     if upload.parent != (parent.facts.id if parent else None):
         raise Refused(
             "bad-input", f"the key {asked.key!r} belongs to an upload with another parent; choose another key"

@@ -35,6 +35,8 @@ class Source:
     axes: tuple[str, ...] = ()  # what a DataFrame or DataArray calls its rows and its columns
     report: dict[str, int] = field(default_factory=dict)  # what was left out or corrected, for the provenance
     steps: tuple[Step, ...] = ()  # the same, step by step
+    temporary: bool = False  # it holds numbers for a job, and is stored only for as long as that job is
+    made_from: str | None = None  # the stored cohort that those describe, and may not outlast
     # By chromosome, the positions of markers that the files list and that were not kept.
     left_out: Mapping[str, Sequence[int]] = field(default_factory=dict)
 

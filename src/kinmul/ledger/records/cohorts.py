@@ -100,9 +100,9 @@ WHERE user_name = %(user)s AND key = %(key)s AND CASE state
 UPDATE cohorts SET touched_at = now() WHERE user_name = %(user)s AND key = %(key)s AND state = 'staging';
 WITH made AS (
     INSERT INTO cohorts (id, user_name, key, samples, markers, size_bytes, parent, borrowed_from,
-        namings_seen, base, choice)
+        namings_seen, base, choice, is_temporary)
     SELECT {_NEW_ID}, %(user)s, %(key)s, %(samples)s, %(markers)s, %(size)s, %(parent)s, %(borrowed_from)s,
-        {_NAMINGS}, %(base)s, %(choice)s
+        {_NAMINGS}, %(base)s, %(choice)s, %(temporary)s
     WHERE {_OPEN} < {OPEN_UPLOADS} AND {WITHIN_QUOTA} AND {UPLOAD_FITS} ON CONFLICT DO NOTHING
     RETURNING {_UPLOAD}
 )
@@ -156,7 +156,7 @@ def _naming(condition: str, changes: str, first: str = "") -> str:
 _COMPLETED = """state = 'ready', name = %(name)s, shared = %(shared)s, facts = %(facts)s,
     first_chunk = %(first_chunk)s, source = coalesce(
         (SELECT left(coalesce(p.name, p.source), 200) || ' (filtered)'
-         FROM cohorts p WHERE p.id = cohorts.parent),
+         FROM cohorts p WHERE p.id = cohorts.parent AND NOT cohorts.is_temporary),
         %(source)s),
     label_digests = %(digests)s, sample_labels = %(samples)s, marker_labels = %(markers)s,
     size_bytes = size_bytes + %(size)s, touched_at = clock_timestamp()"""
@@ -296,7 +296,7 @@ SELECT old.facts, later.samples = whole.samples AS has_all
 FROM cohorts later JOIN cohorts whole ON whole.id = later.parent,
     json_array_elements(whole.facts -> 'earlier') AS version, LATERAL (
         SELECT * FROM cohorts WHERE parent = version ->> 0 AND state IN ('staging', 'ready') OFFSET 0) AS old
-WHERE later.id = %(id)s AND old.state = 'ready' AND old.user_name = %(user)s
+WHERE later.id = %(id)s AND old.state = 'ready' AND old.user_name = %(user)s AND NOT old.is_temporary
     AND old.markers = later.markers AND old.samples < later.samples
 ORDER BY old.samples DESC LIMIT 3
 """
@@ -356,12 +356,14 @@ class Cohorts:
         parent: CohortRecord | None = None,
         base: str | None = None,
         choice: str | None = None,
+        *,
+        temporary: bool = False,
     ) -> UploadRecord:
         """The user's upload with this key, which is made if there is none."""
         quota = self._policy.quota_bytes
         values = {"user": user, "key": key, "samples": samples, "markers": markers, "size": size}
         values |= {"quota": quota, "room": self._room, "parent": None, "borrowed_from": None, "base": base}
-        values["choice"] = choice
+        values |= {"choice": choice, "temporary": temporary}
         if parent:
             original = parent.borrowed_from if parent.user == user else parent.facts.id
             values |= {"parent": parent.facts.id, "borrowed_from": original}

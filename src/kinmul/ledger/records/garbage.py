@@ -106,6 +106,22 @@ WITH deleted AS (
 ) {LOG} SELECT NULL, 'delete', id, user_name, 'its original is no longer shared' FROM deleted
 """
 
+_IS_REFERRED_TO = """(EXISTS (SELECT FROM jobs WHERE a = c.id OFFSET 0)
+    OR EXISTS (SELECT FROM jobs WHERE b = c.id OFFSET 0))"""
+
+# A temporary cohort goes with its last job. One that never got a job lasts as long as an unfinished upload.
+_DROP_TEMPORARY = f"""
+WITH deleted AS (
+    UPDATE cohorts SET state = 'deleted', key = NULL WHERE id = ANY (ARRAY(
+        SELECT id FROM cohorts c
+        WHERE is_temporary AND state = 'ready' AND name IS NULL AND NOT lost_name
+            AND NOT labels_are_needed(id) AND (
+                touched_at < now() - make_interval(secs => %(abandon_s)s) OR {_IS_REFERRED_TO})
+        ORDER BY touched_at {_BATCH}))
+    RETURNING id, user_name
+) {LOG} SELECT NULL, 'delete', id, user_name, 'no job needs it' FROM deleted
+"""
+
 # Or a later version has. A colleague's job may be accepted on it until `_RETURN_BORROWED` has deleted it.
 _HAS_A_VIEW = """EXISTS (
     SELECT FROM unnest(ARRAY(SELECT id FROM cohorts WHERE lineage = c.lineage) || c.id) AS version, LATERAL (
@@ -115,8 +131,7 @@ _HAS_A_VIEW = """EXISTS (
 # A cohort's row stays while a job refers to it, because the job's table needs its sample IDs.
 _COLLECT_COHORTS = f"""
 WITH unused AS (
-    SELECT id, EXISTS (SELECT FROM jobs WHERE a = c.id OFFSET 0)
-        OR EXISTS (SELECT FROM jobs WHERE b = c.id OFFSET 0) AS referred_to
+    SELECT id, {_IS_REFERRED_TO} AS referred_to
     FROM cohorts c
     WHERE state = 'deleted' AND NOT EXISTS (SELECT FROM pinned_cohorts WHERE id = c.id OFFSET 0)
         AND NOT {_HAS_A_VIEW}
@@ -157,6 +172,7 @@ _COLLECT = ";".join(
         _FORGET_JOBS,
         _ABANDON_UPLOADS,
         _RETURN_BORROWED,
+        _DROP_TEMPORARY,
         FAIL_JOBS_ON_ERASED,
         _COLLECT_COHORTS,
         _SET_ASIDE_INHERITED,
