@@ -24,6 +24,9 @@ on which it has given a proof under that key (`test_uploading.py`), and it hands
 **Still open at the store.** A signer whose clock is over 0.1 s ahead of the store's leaves that much of the outage uncovered. An impostor reads the chunks that a gateway writes to it, and can
 answer in the store's place. Ceph's gateways take a request for 15 minutes as before.
 
-**Test.** `tests/folder/test_impostors.py` repeats six kinds of request at the single store.
+**Still open between workers.** A signature covers only the method and the path, so any worker obeys it, at any time. Signing the receiver's address too would still let it be repeated once that worker is back.
+Only a value that is new at each start of the receiver would close it. Every caller would have to learn that value, which is a change of the protocol, and browsers would stay exposed. It has not been built.
+
+**Test.** `tests/folder/test_impostors.py` repeats six kinds of request at the single store. `tests/open_bugs/test_repeated_requests.py` repeats one at a worker's server, and is expected to fail.
 
 **For users.** Without TLS, whoever takes the port of a node that is down reads what is sent there, can repeat signed requests to a worker or to Ceph, and gets the token of a browser or of `curl`. Use `--tls` on any machine that strangers share.
