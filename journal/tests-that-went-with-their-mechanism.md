@@ -147,3 +147,12 @@ The changes from `e42e8f0` to `1997865` were read by a model that had made none 
 | `reducers/test_same_bits.py`, two hashes | New plans round differently. The old hashes are still demanded of an old plan |
 | `kernel/test_terms.py`, `reducers/test_terms.py` | They are stricter: sums must be exact, where they had to be right modulo 2³², and the limbs must add up to the terms |
 | `history/stalls.py`, `history/promises.py` | The stall check is stricter. It excuses the new faults that fill a store node's or the ledger's disk, and a job of real size need only advance |
+
+## Uploads straight to the bucket
+
+Users send their chunks to gateways, and no longer get a URL of the bucket. So they cannot add headers to a write, and the two defences against that are gone. An operator's bucket needs no policy.
+
+| test | what takes its place |
+| --- | --- |
+| `ceph/test_rgw.py`, that a bucket without the policy takes no upload, and MinIO's root user in `buckets/test_minio.py` | The first now asks that such a bucket works. `blackbox/trials.py` tries the copy at a gateway |
+| `buckets/test_seaweedfs.py`, an upload with a header too long to read | Nothing: only nodes write to the bucket |

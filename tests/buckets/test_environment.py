@@ -2,7 +2,7 @@
 
 import pytest
 
-from kinmul.store import upload_guard
+from kinmul.store import versions
 from kinmul.store.client import Store
 from tests.buckets.mock import config_for, serving
 from tests.store.signed import download_urls
@@ -11,7 +11,7 @@ from tests.store.signed import download_urls
 async def use(config):
     store = Store(config, deadline_s=20)
     await store.put("probes/a", b"?")
-    assert await upload_guard.problem(config, config.store_urls) == ""
+    assert await versions.problem(config, config.store_urls) == ""
     return (await download_urls(store, ["probes/a"], 60))[0][0]
 
 

@@ -64,7 +64,6 @@ def test_a_cluster_works_on_it_and_moves_to_another_bucket_once_this_one_has_ver
 @pytest.mark.parametrize(
     ("name", "value", "cause"),
     [
-        ("secrets.store_access_key", "root", r"copy other people's objects.*MinIO"),
         ("secrets.store_access_key", "nobody", "correct secrets.store_access_key"),
         ("secrets.store_secret_key", "mistyped", "correct secrets.store_secret_key"),
         ("external.store_region", "eu-west-1", "correct external.store_region"),

@@ -1,18 +1,9 @@
-"""An operator's own S3 may be SeaweedFS. A mock has the two faults of it that the client makes up for."""
-
-import pytest
+"""An operator's own S3 may be SeaweedFS. A mock has the fault of it that the client makes up for."""
 
 from kinmul.data.chunks import digest
-from kinmul.errors import Corrupt
 from kinmul.store import keys
 from kinmul.store.client import Store
 from tests.buckets.mock import config_for, serving
-
-
-@pytest.mark.parametrize("header", ["Content-Disposition", "Content-Type"])
-async def test_an_upload_that_comes_back_with_a_header_too_long_to_read_is_corrupt(header):
-    with serving(lambda _: (200, {header: "a" * 900_000}, "")) as s3, pytest.raises(Corrupt, match="headers"):
-        await Store(config_for(s3.url)).get(keys.staged("long", 0))
 
 
 async def test_an_object_that_is_in_no_listing_gets_its_folder_before_it_counts_as_stored():

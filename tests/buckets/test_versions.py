@@ -31,4 +31,4 @@ async def test_a_bucket_with_versions_is_refused_with_the_remedy(answers):
 async def test_one_without_them_passes_even_if_it_does_not_say_so(asked):
     answers = {"GET": asked, "PUT": (200, {"x-amz-version-id": "null"}, "")}
     with serving(lambda request: answers.get(request.command)) as s3:
-        assert await upload_guard.problem(config_for(s3.url), [s3.url]) == ""
+        assert await versions.problem(config_for(s3.url), [s3.url]) == ""

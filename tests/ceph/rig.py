@@ -208,7 +208,7 @@ class Ceph:
             ).raise_for_status()
 
     def new_bucket(self, *, guarded: bool = True) -> dict[str, object]:
-        """The settings with which kinmul uses it. A guarded one has the policy that docs/s3.md asks for."""
+        """The settings with which kinmul uses it. A guarded one has the policy in deploy/."""
         bucket = f"genotypes-{secrets.token_hex(4)}"
         self.s3("PUT", bucket)
         if guarded:

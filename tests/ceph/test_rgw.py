@@ -192,7 +192,7 @@ def test_doctor_passes_and_names_an_endpoint_that_is_dead(ceph: Ceph, cluster: C
     assert [url in said for url in ceph.endpoints] == [False, True]
 
 
-def test_a_backup_is_restored_into_another_bucket_which_takes_no_upload_until_it_is_guarded(
+def test_a_backup_is_restored_into_another_bucket_which_needs_no_policy(
     ceph: Ceph, cluster: Cluster, tmp_path: Path
 ) -> None:
     a, b = cohort(300, 700, 1), cohort(200, 700, 2)
@@ -205,13 +205,7 @@ def test_a_backup_is_restored_into_another_bucket_which_takes_no_upload_until_it
         client = fresh.connect()
         assert np.array_equal(client.job(job.id).result(timeout=120)[:], product(a, b))
 
-        assert "bucket policy" in "".join(durability.problems(fresh.config))
-        with httpx.Client(base_url=fresh.url, headers={"Authorization": f"Bearer {fresh.token}"}) as api:
-            upload = api.post("/v1/uploads", json={"key": "first", "samples": 1, "markers": 4}).json()
-            refusal = api.post(f"/v1/uploads/{upload['id']}/urls", json={"chunks": [0]})
-        assert (refusal.status_code, "bucket policy" in refusal.text) == (503, True)
-
-        ceph.guard(fresh.config.bucket)
+        assert durability.problems(fresh.config) == []
         c = cohort(100, 700, 3)
         job = client.submit(client.cohort(stored.id), client.upload(c))
         assert np.array_equal(job.result(timeout=120)[:], product(a, c))

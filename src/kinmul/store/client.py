@@ -29,7 +29,7 @@ from kinmul.net import s3_errors
 from kinmul.net.policy import POLL_S, Attempt, Policy, TryAgain, Unreachable
 from kinmul.store import credentials
 from kinmul.store.connection import connect
-from kinmul.store.keys import PROBES, digest_of, holds, is_staged, places_of
+from kinmul.store.keys import PROBES, digest_of, holds, places_of
 
 # obstore otherwise starts a thread for every core, in each of the hundreds of workers on a machine.
 os.environ.setdefault("TOKIO_WORKER_THREADS", "2")
@@ -57,13 +57,6 @@ _PROBE = f"{PROBES}health"
 _STATUS = re.compile(r"status code: (\d{3}) ")
 _BROKEN = ("<Code>InternalError<", "500 Internal Server Error", "IncompleteBody")
 _TOO_SHORT = ("InvalidRange", "Range Not Satisfiable")
-# An uploader can add unsigned headers, such as an encryption key of their own. No retry gets past those.
-_UNREADABLE_UPLOAD = (
-    "<Code>InvalidArgument<",
-    "<Code>InvalidRequest<",
-    "header contained non UTF-8",
-    "TooLarge,",
-)
 
 
 class Missing(Corrupt):
@@ -504,8 +497,6 @@ def _translating(key: str) -> Iterator[None]:
             raise s3_errors.no_room(key) from error
         if 300 <= status < 500:
             summary = f"{key}: {s3_errors.describe(status, text)}"
-        if is_staged(key) and not key.endswith("/") and any(sign in text for sign in _UNREADABLE_UPLOAD):
-            raise Corrupt(f"{key} was uploaded with headers that make it unreadable") from error
         if "kind: Connect" in text:
             untrusted = "InvalidCertificate" in text
             raise Unreachable("its certificate is not trusted" if untrusted else "no connection") from error

@@ -64,18 +64,12 @@ class Endpoint:
     config: Config
     url: str
 
-    async def send(
-        self,
-        method: str,
-        key: str,
-        query: Mapping[str, str] | None = None,
-        headers: Mapping[str, str] | None = None,
-    ) -> httpx.Response:
-        """Uses a signed URL, which does not cover `headers`. A PUT writes one byte."""
+    async def send(self, method: str, key: str, query: Mapping[str, str] | None = None) -> httpx.Response:
+        """Uses a signed URL. A PUT writes one byte."""
         body = b"?" if method == "PUT" else b""
         signer = signatures.Signer(self.config, self.url, PROBE_URL_LIFE_S)
         url = signer.url(method, key, len(body) or None, **(query or {}))
-        return await self.http.request(method, url, content=body, headers=headers)
+        return await self.http.request(method, url, content=body)
 
 
 async def probe(config: Config, endpoints: Sequence[str], ask: Callable[[Endpoint], Awaitable[T]]) -> T:

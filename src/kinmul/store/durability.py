@@ -6,7 +6,7 @@ import os
 
 from kinmul.config import Config, Node
 from kinmul.errors import KinmulError
-from kinmul.store import diagnosis, upload_guard
+from kinmul.store import diagnosis, versions
 from kinmul.store.client import Store
 from kinmul.store.keys import PROBES
 
@@ -52,7 +52,7 @@ async def _problem(config: Config, url: str) -> str:
         intact = await store.get(key) == probe
         is_public = is_operators and await diagnosis.is_public(config, url, key)
         await store.delete_prefix(prefix)
-        unsafe = await upload_guard.problem(config, [url])
+        unsafe = await versions.problem(config, [url])
     except KinmulError as error:
         return f"{unusable}: {error}"
     found = [

@@ -52,10 +52,6 @@ def prefix_of(key: str) -> str:
     return "/".join(key.split("/")[:2])
 
 
-def is_staged(key: str) -> bool:
-    return key.startswith(STAGING)
-
-
 def digest_of(key: str) -> str | None:
     """The BLAKE3 digest of the bytes under `key`, if it is named by one. See `holds` for input chunks."""
     name = key.rpartition("/")[2]
