@@ -321,3 +321,5 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N502 | [An unfinished batch outlives its cohort as an ordinary upload](N502-a-batch-outlives-its-cohort.md) | the independent check |
 | N600 | [A small job does not quarantine its faulty worker](N600-a-faulty-worker-is-not-quarantined.md) | a test |
 | R10 | [Leads that nobody has followed](R10-leads-that-nobody-has-followed.md) | a tester |
+| N601 | [The model of ancestry outlives its cohort and its job](N601-the-model-of-ancestry-outlives-its-cohort.md) | a reviewing model |
+| N610 | [With missing calls, a large cohort gets the components of another matrix](N610-components-of-another-matrix.md) | comparing with plink2 |
