@@ -1,5 +1,6 @@
 """Which workers a job gets, and which rows each of them then reads."""
 
+import functools
 import random
 from collections import Counter, defaultdict
 
@@ -89,6 +90,14 @@ def test_regions_are_equal_and_about_square(parts):
 def test_a_region_begins_with_the_stripes_that_need_the_fewest_rows():
     (region,) = regions.divide([(n // 10, n % 10, n) for n in range(100)], 1)
     assert sorted(region[:9]) == [0, 1, 2, 10, 11, 12, 20, 21, 22]
+
+
+def test_a_worker_that_holds_a_quarter_of_its_rows_seldom_reads_them_again():
+    (region,) = regions.divide([(n // 20 * 3072, n % 20 * 3072, n) for n in range(400)], 1)
+    read = functools.lru_cache(10)(lambda side, band: None)
+    for stripe in region.tolist():
+        read(0, stripe // 20), read(1, stripe % 20)
+    assert read.cache_info().misses < 0.45 * len(region)
 
 
 def test_the_workers_of_a_machine_need_mostly_the_same_rows():

@@ -7,6 +7,8 @@ from numpy.typing import ArrayLike, NDArray
 
 Numbers = NDArray[np.int64]
 
+BANDS_AT_ONCE, SMALL_REGION = 4, 64  # the second in stripes
+
 
 def divide(
     corners: ArrayLike,
@@ -53,5 +55,13 @@ def divide(
 
 
 def _outwards(rows: Numbers, columns: Numbers) -> Numbers:
-    """In a growing square from one corner, so that the first rows to arrive already give much work."""
-    return np.argsort(np.maximum(rows - rows.min(), columns - columns.min()), kind="stable")
+    """In a growing square from one corner, so that the first rows to arrive already give much work.
+
+    A large region's rows do not fit a worker's memory. So its square grows by several bands at a time, and
+    each band that is read again serves that many tiles.
+    """
+    rows, columns = rows - rows.min(), columns - columns.min()
+    band = max(side[side > 0].min(initial=side.max()) for side in (rows, columns))
+    step = max(1, band * min(BANDS_AT_ONCE, len(rows) // SMALL_REGION))
+    down, across = rows // step, columns // step
+    return np.lexsort((np.where(down < across, -1, columns), np.maximum(down, across)))
