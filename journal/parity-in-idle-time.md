@@ -28,6 +28,7 @@ Seconds: healthy; one worker stalled at a random moment, median and worst; two o
 These were taken before the planner priced stalls. The tasks of 15,000² on 600 workers fell from 945 to 460.
 
 **What it costs.** One stall is no longer free. A struck job takes about as long as every job did before, so its ratio to a healthy one is worse. On eight-core workers it is 1.36 to 1.44 in jobs of 0.1 to 0.2 s. **The test of that ratio allowed 1.25, and we loosened it** by one decode and two round trips.
+We saw only later that the same change had made the simulator harsher: checks now take cores from parity. By its former rule the ratios are 1.13 to 1.24. So that test is back with its limit, and the harsher one stands beside it.
 A decode also needs the owner now, so the test in which none of the makers reported has lost its stalled worker.
 
 **The aim of 0.7 of the uncoded time under stalls is missed, and we see no way to it.** A baseline that hears of a stall in 0.15 s and repeats one tile is as quick as a code whose parity costs three.

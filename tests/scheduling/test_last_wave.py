@@ -119,6 +119,16 @@ def test_on_workers_with_many_cores_parity_is_ready_when_the_grid_is(samples):
     """If all of a job's products ran at once, a stall would cost the whole of the dearer parity product."""
     workers = pool(600, cores=8)
     plan = planner.plan(Request(a=cohort(samples[0]), b=cohort(samples[1], name="b")), workers)
+    healthy, struck = Timed(plan, workers), Timed(plan, workers)
+    healthy.checks_take_cores = struck.checks_take_cores = False
+    struck.groups[0][0].stalled_at = 0
+    assert struck.run() < 1.25 * healthy.run()
+
+
+@pytest.mark.parametrize("samples", [(5000, 5000), (15_000, 15_000), (2000, 200_000)])
+def test_a_parity_that_gives_way_to_checks_costs_at_most_a_decode_more(samples):
+    workers = pool(600, cores=8)
+    plan = planner.plan(Request(a=cohort(samples[0]), b=cohort(samples[1], name="b")), workers)
     struck = Timed(plan, workers)
     struck.groups[0][0].stalled_at = 0
     decoding_s = struck.timing.check_s + 8 * LATENCY_S  # the owner orders the decode, and then its check

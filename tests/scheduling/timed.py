@@ -51,6 +51,8 @@ class Worker:
 class Timed:
     """Without `timeouts` the scheduler never hears that time passes or that a worker is silent."""
 
+    checks_take_cores = True  # from parity. They never do from other products
+
     def __init__(self, plan, pool, *, timeouts=True, done=(), **options):
         self.plan, self.timeouts = plan, timeouts
         self.timing = costs.timing(plan, pool)
@@ -203,7 +205,7 @@ class Timed:
         worker.begun.append(task)
         seconds = self.timing.check_s / (1 if self.plan.systematic else 2) * self.slowness(worker)
         worker.checking_until = max(self.now, worker.checking_until) + seconds / worker.view.threads
-        for each in self.parity_under_way(worker):
+        for each in self.parity_under_way(worker) if self.checks_take_cores else ():
             worker.paused_s[each] += seconds / worker.view.threads
         used = () if isinstance(task, Check) else tuple(there[:needed])
         maker = self.workers[self.job.state.slots[sources[0].slot].name]
