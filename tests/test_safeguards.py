@@ -446,7 +446,13 @@ POLICIES = {
         "if False",
         f"{HALF_ALIVE} only_independent",
     ),
-    "a mended link is used again": ("job.py", "self._links.expire()", "pass", f"{HALF_ALIVE} mended"),
+    "a mended link is used again": ("job.py", "self._links.expire()", "pass", f"{HALF_ALIVE} link_is_mended"),
+    "a full link is used again": (
+        "job.py",
+        "self._links.retry()",
+        "pass",
+        "test_partitions.py -k merely_full",
+    ),
     "one machine's errors fail no job": (
         "policies/troubles.py",
         "lasting and self._is_the_jobs_fault()",

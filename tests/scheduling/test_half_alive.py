@@ -270,8 +270,11 @@ def test_a_long_job_does_without_a_worker_that_is_cut_off():
     assert world.health.unwell(world.now) == [worker.view.name]
 
 
-def test_a_worker_is_used_again_when_its_link_is_mended():
+@pytest.mark.parametrize("probes_end", [True, False])
+def test_a_worker_is_used_again_when_its_link_is_mended(probes_end):
     world = Calm(0, "cut off", machines=3, each=1, sick=1, p=1, q=2, basis="grid", stripes=250)
+    if not probes_end:
+        world.probe = lambda *_: None
     world.limit_s, [worker] = 900, world.sick
     for each in world.workers.values():
         each.slowness = 8

@@ -254,6 +254,8 @@ class JobScheduler:
         self._lateness.mark_late_runs(self.report_delay_s() * (1 + 2 * REPORT_SHARE) + lag_s)
         self._links.expire()
         self._links.changed |= self._probing.look(self._links.failing)
+        if not self._probing.in_use:
+            self._links.retry()
         self._groups.share()
         state.unsettled.update(self._stalled)
         state.underfilled.update((slot, None) for slot in state.slots if slot.queued < slot.threads)
@@ -295,7 +297,7 @@ class JobScheduler:
         run = slot.products.get(outcome.task) or slot.tile_tasks.get(outcome.task)
         if (outcome.job, outcome.epoch) != (self.id, self.epoch):
             return
-        if slot.probe and slot.probe.id == outcome.task:
+        if slot.probe and slot.probe.id == outcome.task and not self._links.retried(slot, outcome):
             self._probing.ended(slot, outcome)
         if run is None:
             return  # a repeated report, or a task that was cancelled

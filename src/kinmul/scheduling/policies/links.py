@@ -4,6 +4,9 @@ The coordinator hears both ends of such a link, and cannot tell which is at faul
 end of every failed link is left out, those that remain can work together, or else show another link to fail.
 So the choice is made afresh from all failures so far, and a wrong guess is undone by the next of them.
 
+A link that is merely full fails now and then too. So while the job gets on, each failed link is probed, and
+one that carries a sample is used again.
+
 It is no verdict. Nobody is quarantined, and a machine that is left out still counts as one of the pool's.
 """
 
@@ -13,10 +16,12 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 
 from kinmul.planning.pool import WorkerView
+from kinmul.protocol.tasks import Outcome, Probe
 from kinmul.scheduling.state import STRIKES, JobState, Run, Slot, TileState
 
 # Failures are forgotten after this long, so that a mended link is used again. It doubles each time.
 FIRST_MEMORY_S, LONGEST_MEMORY_S = 60.0, 960.0
+RETRY_S = 0.5  # before a probe. It doubles each time that a link which has passed one fails again
 
 Link = tuple[Slot, Slot]  # who fetches, and from whom
 Worker = Slot | WorkerView
@@ -30,6 +35,10 @@ class Links:
         self._known = 0, 0  # the tiles that were left and the links that had failed, when that time was set
         self._proven: set[Slot] = set()  # have reached another machine since a link first failed
         self._wanted: set[Slot] = set()  # were left out while a dispute could not be settled
+        self._retry_at: dict[Link, float] = {}
+        self._passed: Counter[Link] = Counter()  # probes, since it last carried a reply
+        self._probes: dict[Slot, Probe] = {}
+        self._probed_with = state.tiles_left, state.now
         self.changed = False  # since `cut_off` was last asked
 
     @property
@@ -44,14 +53,41 @@ class Links:
                 self._remember()
                 self._proven.clear()
             self._failures[link] += 1
+            self._retry_at[link] = self._state.now + RETRY_S * 2 ** self._passed[link]
             self.changed = True
             self._state.obstacle = f"the network: {fetch.slot.name} gets no answer from {source.name}"
 
     def worked(self, reader: Slot, sources: Iterable[Slot]) -> None:
-        for source in sources if self._failures else ():
+        for source in sources if self._failures or self._passed else ():
             self._forget([(reader, source)])
+            self._passed.pop((reader, source), None)
             if self._state.domain(reader) != self._state.domain(source):
                 self._proven |= {reader, source}
+
+    def retry(self) -> None:
+        """Only after progress, so that links which pass probes and carry no reply cannot stop a job."""
+        state, (tiles_left, probed_at) = self._state, self._probed_with
+        if state.tiles_left == tiles_left or state.now < probed_at + RETRY_S:
+            return
+        self._probed_with = state.tiles_left, state.now
+        sources = defaultdict[Slot, list[int]](list)
+        for reader, source in self._failures:
+            if self._retry_at[reader, source] <= state.now:
+                sources[reader].append(source.index)
+        for reader, indices in sources.items():
+            if not reader.probe and state.has_room_for_tile_task(reader):
+                self._probes[reader] = reader.probe = Probe(state.next_id(), tuple(indices))
+                state.instructions.send.add(reader.name)
+
+    def retried(self, reader: Slot, outcome: Outcome) -> bool:
+        """False if that probe was one of `probing`'s."""
+        if self._probes.pop(reader, None) is not reader.probe:
+            return False
+        passed = [link for link in self._failures if link[0] is reader and link[1].index in outcome.used]
+        self._passed.update(passed)
+        self._forget(passed)
+        reader.probe = None
+        return True
 
     def explained_by(self, down: Slot) -> None:
         self._forget([link for link in self._failures if down in link])

@@ -30,6 +30,10 @@ class Probing:
         self._since, self._tiles_left = state.now, state.tiles_left  # at the last round, or verified tile
         self.left_out: set[str] = set()
 
+    @property
+    def in_use(self) -> bool:
+        return bool(self._asked or self.left_out)
+
     def look(self, failed_links: int) -> bool:
         """Begins or ends a round if it is time. True if `left_out` has been decided afresh.
 
