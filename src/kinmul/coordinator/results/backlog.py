@@ -13,6 +13,7 @@ from collections.abc import Iterable, Iterator, Sequence, Set
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
+from xxhash import xxh3_64_intdigest
 
 from kinmul.config import MIB
 from kinmul.ledger.records.archive import UnarchivedTile
@@ -83,6 +84,7 @@ class Backlog:
         self._hurried_until: dict[str, float] = {}
         self._read_until: dict[str, float] = {}
         self._answering: Set[str] = set()
+        self._in_order: list[str] = []  # the same, once they are needed so
         self._listed: Set[str] = set()
         self._silent_since: dict[str, float] = {}
         self._retry_at: dict[str, float] = {}
@@ -141,7 +143,7 @@ class Backlog:
 
     def see_pool(self, listed: Set[str], answering: Set[str], now: float) -> None:
         """While next to nobody answers, the fault may be this coordinator's, so silence does not count."""
-        self._listed, self._answering = listed, answering
+        self._listed, self._answering, self._in_order = listed, answering, []
         before = self._silent_since if len(answering) >= 2 else {}
         self._silent_since = {name: before.get(name, now) for name in listed - answering}
 
@@ -286,8 +288,14 @@ class Backlog:
             name for name in entry.tile.holders if name in self._answering and name not in entry.lacking
         ]
         if not (holders or entry.lacking) and self._are_given_up(entry, wanted, now):
-            holders = sorted(self._answering)[:2]
+            holders = self._lookers(entry)
         return [*holders, RELAY] if holders and self._failing.issuperset(holders) else holders
+
+    def _lookers(self, entry: Entry) -> list[str]:
+        """Two for each holder that is gone, so that the tiles of a lost rack are looked for side by side."""
+        names = self._in_order = self._in_order or sorted(self._answering)
+        at = xxh3_64_intdigest("".join(entry.tile.holders[:1]).encode()) % max(1, len(names) - 1)
+        return names[at : at + 2]
 
     def _choose(
         self, entry: Entry, holders: list[str], late: Set[str], wanted: bool, now: float
