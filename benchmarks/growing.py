@@ -21,8 +21,9 @@ def main() -> int:
     add("--batch", type=float, default=0.025, help="its share of the first samples")
     add("--batches", type=int, default=2)
     add("--missing", type=float, default=0, help="the share of calls, such as 0.01")
+    add("--lookups", type=int, default=0, help="as in million.py, before the first batch")
     add("--timeout", type=float, default=600, help="seconds for the upload, and for each job")
-    parser.set_defaults(min=None, keep=False)
+    parser.set_defaults(min=None, keep=False, scheme="polynomial", tasks=True)
     asked = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with contextlib.ExitStack() as made:
@@ -30,6 +31,7 @@ def main() -> int:
             Biobank(asked.markers, random.getrandbits(30), asked.missing), asked.samples, asked, made
         )
         first_cpu_s = all_pairs(trial, trial.upload())
+        trial.look_up_all()
         for _ in range(asked.batches):
             old = len(trial.people)
             trial.people = range(old + max(1, round(asked.batch * asked.samples)))
@@ -53,7 +55,14 @@ def all_pairs(trial: Trial, laps: Laps) -> float:
     report = job.report()
     plan = "{p}x{q}/{workers} x{teams} {grain}".format(**report["plan"])
     cpu_s = {name: round(seconds, 1) for name, seconds in report["cpu_s"].items()}
-    say(samples=len(trial.people), **laps, plan=plan, tiles=report["tiles"], cpu_s=cpu_s)
+    say(
+        samples=len(trial.people),
+        total=sum(laps.values()),
+        **laps,
+        plan=plan,
+        tiles=report["tiles"],
+        cpu_s=cpu_s,
+    )
     say(**(verdict := judge(trial.bank, trial.path, trial.minimum, trial.people, trial.people)))
     trial.right &= verdict["right"]
     return sum(report["cpu_s"].values())

@@ -83,6 +83,10 @@ class Trial:
         options = {"min": self.minimum, "missing": self.missing, "scheme": self.asked.scheme}
         self._finish(case, self.client.kinship(self.cohort, reuse=False, **options), laps, self.people)
 
+    def look_up_all(self) -> None:
+        for run in range(2 * self.asked.lookups):
+            self.look_up(1 if run % 2 else NEWCOMERS, run)
+
     def look_up(self, count: int, run: int) -> None:
         """As `kinmul.kinship(newcomers, cohort)`, upload included. The first has a parent in the cohort."""
         pairs = biobank.planted(start := len(self.people) + 2 * NEWCOMERS * run, start + NEWCOMERS)
@@ -198,8 +202,7 @@ def main() -> int:
         laps = trial.upload()
         for run in range(asked.runs):
             trial.all_pairs(*(("new", laps) if laps and not run else ("again", Laps())))
-        for run in range(2 * asked.lookups):
-            trial.look_up(1 if run % 2 else NEWCOMERS, run)
+        trial.look_up_all()
     return not trial.right
 
 

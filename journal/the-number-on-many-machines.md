@@ -125,3 +125,37 @@ Each phase played the same 70 jobs in 110 s, after one that warmed the caches. A
 - The slowest small jobs have one cohort of 87,810 samples, or run beside a large job. Next we would let their fetches pass a large job's on the link, and give cold jobs fewer groups.
 - **The PC-Relate pipeline** took 12 s to upload, and then 31 s cold and 23.8 warm. Impaired it took 26.2 and 28.3 s, or 1.10 and 1.19 times as long, though the first began 5 s before the faults. Uncoded and impaired, it took 29.4.
 - **200,000² above a threshold,** impaired: 18.3 s cold, and then 10.3, 8.6 and 8.6. That is 2.2 times its products' 4.0 s of the pool.
+
+## The fourth run's questions
+
+None of these fits one machine. On 250 workers: where do the slowest small jobs and uploads wait, and how long does the largest job take?
+On 1,000: how much of that efficiency is kept, and what does losing 30% in mid-job cost? Do all pairs of 2,000,000 end? What do the headline and an append take, now that a region is walked in Z order?
+Do small jobs stall after a power cut (R1), or a repair beside paused workers (R7)?
+
+## The fourth run: 248 workers, and then 1,000
+
+Every answer was right. [R1](bugs/R1-small-jobs-were-slow-after-a-power-cut-of-330-workers.md) and [R7](bugs/R7-three-stalls-that-were-seen-rarely.md) did not recur.
+
+| 200,000² above a threshold, seconds | until done | until read |
+| --- | --- | --- |
+| 248 workers, cold and then warm | 28.1; 16.1, 17.3 | |
+| 1,000 workers, cold and then warm | 14.4; 8.1, 7.7, 7.0 | 14.9; 8.6, 8.3, 7.9 |
+| 30% of the machines killed after 2.5 s | 10.3 | 20.3 |
+
+- **The largest job keeps 54% of its efficiency; the aim is 85%.** Nine tenths of its checks were done after 5.5 s, and the last after 7.6. Its owner was not the limit. Even on 248 workers the products got 63% of a machine:
+  every tile goes whole to its checker, and the machines' tunnels and the operating system took a quarter.
+- **Losing 30% costs 1.36 times until done, but 2.45 until read; the aim is 1.6.** Five racks went at once, and with them both copies of some tiles. A reader waits 3 s for those holders.
+  By the code, one worker then looked for all the lost tiles in the store, a few at a time. That is now spread over the pool.
+- **All pairs of 2,000,000 x 20,000 took 218 s** after an upload of 49 s, in 477,753 tiles, with 331 MB in the client. All 98,418 planted pairs above the threshold were found. The job met [N650](bugs/N650-a-full-network-costs-a-job-its-workers.md).
+- **Uploads** ran at 157 to 351 MB/s. The store's raw rate was 165 to 171 in objects of 1 MiB, and 281 in 4 MiB.
+- **The slowest small jobs** were not held up by the coordinator this time: accepting took 0.03 to 0.18 s. Products of 0.06 s of CPU took 0.2 to 0.3 s on a few machines, mostly beside a large job.
+
+**Walking a region.** A worker of the headline's job holds 10 to 17 of its 36 blocks. Blocks that it reads again for each tile, counted with a model of its cache:
+
+| it holds | 6 | 10 | 17 |
+| --- | --- | --- | --- |
+| a square that grows by one band | 1.07 | 1.01 | 0.65 |
+| Z order, as in this run | 0.66 | 0.39 | 0.28 |
+| a square that grows by four bands | 0.39 | 0.38 | 0.31 |
+
+Z order made a simulated coded job of 64 stripes 1.14 times as long as an uncoded one, beyond the test's 1.10. The thick square leaves small regions as they were, and stays.

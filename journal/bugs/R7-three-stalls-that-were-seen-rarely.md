@@ -1,8 +1,11 @@
 # R7: Three stalls that were seen rarely
 
-Status: open. Found by a reviewing model.
+Status: settled. Found by a reviewing model.
 
 **What is known.** Two of the three are fixed. The stall of a repair beside paused workers, which the journal records, did not recur in 117 repairs, and its cause is still unknown. About a tenth of the simulator's schedules are repairs, also those with lasting faults, and none has shown it. It has no test. Two relatives have been shown and fixed since: a repair that waited for nodes which had been taken away ([N126](N126-nodes-that-were-killed-and-removed-are-waited-for.md)), and a node that ended with its raylet ([N127](N127-five-clean-exits-of-the-raylet-end-a-node.md)). Neither explains it, but a repair now says what it waits for, which the first stall did not.
+
+It did not recur on 1,000 workers either. A fifth of the machines lost their disks while 5% of the workers were impaired and a table was not yet archived. The slowest of 150 random blocks was read in 3.7 s.
+With 30% of the machines killed in mid-job, the whole answer was read 10 s after the job was done. Each was tried once.
 
 **Cause.** If the only independent checker had a full disk, it got the check for ever; see [H3](H3-one-hanging-disk-stops-jobs.md). A node whose raylet had ended just after joining waited 300 s: `ray start` outlives a raylet that ends cleanly, and the supervisor took a node that it had never seen joined for one that was still starting.
 

@@ -8,8 +8,6 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | | bug | found by |
 | --- | --- | --- |
 | N161 | [Without TLS, whoever takes a stopped node's port hears signed requests](N161-an-impostor-hears-signed-requests.md) | the review |
-| R1 | [Small jobs were slow after a power cut of 330 workers](R1-small-jobs-were-slow-after-a-power-cut-of-330-workers.md) | the review |
-| R7 | [Three stalls that were seen rarely](R7-three-stalls-that-were-seen-rarely.md) | the review |
 
 ## Settled
 
@@ -315,11 +313,14 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N384 | [A stopped Ceph node can crash as it exits](N384-a-stopped-ceph-node-crashes-as-it-exits.md) | a test |
 | N385 | [The check of a relationship matrix can take more memory than was planned](N385-a-check-passes-its-planned-memory.md) | a test |
 | N580 | [A job can wait for ever for a batch that every member leaves to the others](N580-a-batch-that-nobody-takes.md) | a run on 600 workers |
+| N650 | [On a full network, a long job does without most of its workers](N650-a-full-network-costs-a-job-its-workers.md) | a run on 1,000 workers |
 | N500 | [Pairs of an earlier version are adopted without their samples' calls](N500-adopted-pairs-without-their-calls.md) | the independent check |
 | N501 | [`--new` calls every old ID that two cohorts share a swap](N501-new-pairs-and-false-swaps.md) | the independent check |
 | N620 | [A list of only the new pairs passes for a list of all](N620-new-pairs-pass-for-all.md) | the review |
 | N502 | [An unfinished batch outlives its cohort as an ordinary upload](N502-a-batch-outlives-its-cohort.md) | the independent check |
 | N600 | [A small job does not quarantine its faulty worker](N600-a-faulty-worker-is-not-quarantined.md) | a test |
+| R1 | [Small jobs were slow after a power cut of 330 workers](R1-small-jobs-were-slow-after-a-power-cut-of-330-workers.md) | the review |
+| R7 | [Three stalls that were seen rarely](R7-three-stalls-that-were-seen-rarely.md) | the review |
 | R10 | [Leads that nobody has followed](R10-leads-that-nobody-has-followed.md) | a tester |
 | N601 | [The model of ancestry outlives its cohort and its job](N601-the-model-of-ancestry-outlives-its-cohort.md) | a reviewing model |
 | N610 | [With missing calls, a large cohort gets the components of another matrix](N610-components-of-another-matrix.md) | comparing with plink2 |
