@@ -52,4 +52,4 @@ rarer task takes the turns of several. For a million at 175,000 markers on eight
 
 ## Left
 
-A textbook code and a sparse matrix's screen still need whole rows. Over a million markers such a matrix is computed in full. A coordinator takes 4 s and 1.1 GB to round the terms of 5,000,000.
+A sparse matrix's screen still needs whole rows. Over a million markers such a matrix is computed in full. A coordinator takes 4 s and 1.1 GB to round the terms of 5,000,000.

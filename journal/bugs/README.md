@@ -314,6 +314,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N385 | [The check of a relationship matrix can take more memory than was planned](N385-a-check-passes-its-planned-memory.md) | a test |
 | N580 | [A job can wait for ever for a batch that every member leaves to the others](N580-a-batch-that-nobody-takes.md) | a run on 600 workers |
 | N650 | [On a full network, a long job does without most of its workers](N650-a-full-network-costs-a-job-its-workers.md) | a run on 1,000 workers |
+| N630 | [A named textbook code was refused at four million markers](N630-a-textbook-code-refused-for-many-markers.md) | the independent check |
 | N500 | [Pairs of an earlier version are adopted without their samples' calls](N500-adopted-pairs-without-their-calls.md) | the independent check |
 | N501 | [`--new` calls every old ID that two cohorts share a swap](N501-new-pairs-and-false-swaps.md) | the independent check |
 | N620 | [A list of only the new pairs passes for a list of all](N620-new-pairs-pass-for-all.md) | the review |

@@ -13,7 +13,7 @@ from kinmul.analyses.table import TableReducer
 from kinmul.analyses.terms import Rounding
 from kinmul.config import WorkerSettings
 from kinmul.data.native import library
-from kinmul.planning import memory, planner
+from kinmul.planning import layout, memory, planner
 from kinmul.planning.plan import CohortFacts, Request
 from kinmul.planning.pool import WorkerView
 from kinmul.protocol.tasks import Multiply
@@ -21,6 +21,9 @@ from kinmul.worker import service
 from kinmul.worker.resources.turns import Effort
 from kinmul.worker.tasks import multiplying
 from tests.check.jobs import JOBS, Rig
+
+REDUCERS = [TableReducer(), KinshipReducer(0.0442, True), GrmReducer(None, True)]
+TEXTBOOK = ["missing", "spares", "words", "grm textbook", "crowded textbook"]
 
 
 @pytest.fixture(autouse=True)
@@ -44,7 +47,7 @@ async def started(job, folder, **changes):
 
 
 @pytest.mark.parametrize(
-    "job", ["parity missing", "screen parity", "crowded", "above", "grm parity", "vanraden"]
+    "job", ["parity missing", "screen parity", "crowded", "above", "grm parity", "vanraden", *TEXTBOOK]
 )
 async def test_tiles_have_the_bytes_of_those_made_whole_and_pass(job, tmp_path, monkeypatch):
     if job == "vanraden":
@@ -79,7 +82,7 @@ async def test_chunks_that_rot_or_vanish_on_the_disk_are_fetched_again(tmp_path,
     assert fetched == list(sound)
 
 
-@pytest.mark.parametrize("job", ["screen parity", "grm parity"])
+@pytest.mark.parametrize("job", ["screen parity", "grm parity", "spares"])
 async def test_tasks_take_no_more_memory_than_the_planner_allows(job, tmp_path):
     rig = await started(job, tmp_path, markers=300_001, spans=True)
     await rig.make_tiles()
@@ -89,18 +92,32 @@ async def test_tasks_take_no_more_memory_than_the_planner_allows(job, tmp_path):
     assert await peak(rig.check(0)) < memory.tile_task_bytes(rig.plan)
 
 
-@pytest.mark.parametrize("cores", [1, 8])
-@pytest.mark.parametrize("reducer", [TableReducer(), KinshipReducer(0.0442, True), GrmReducer(None, True)])
-def test_genomes_get_large_tiles_for_every_thread_with_the_default_memory(cores, reducer):
+def for_genomes(cores, reducer, samples=2000, **code):
     size = {"memory_bytes": WorkerSettings().memory_bytes, "cores": cores, "rate": 5e11 * cores}
     pool = [WorkerView(name=name, machine=name, **size) for name in "abcdef"]
-    a = CohortFacts(id="a", digest="a", samples=2000, markers=5_000_000, max_square_norm=10**7, missing=10**6)
+    a = CohortFacts(id="a", digest="a", samples=samples, markers=5_000_000, max_square_norm=10**7, missing=10**6)
     rounding = Rounding(counts="", fraction_bits=23, limb_bits=23, bounds=(1 << 44, 1 << 30), error=0)
-    plan = planner.plan(
-        Request(a=a, b=a, reducer=reducer, rounding=rounding if reducer.has_terms else None), pool
+    return planner.plan(
+        Request(a=a, b=a, reducer=reducer, rounding=rounding if reducer.has_terms else None, **code), pool
     )
+
+
+@pytest.mark.parametrize("cores", [1, 8])
+@pytest.mark.parametrize("reducer", REDUCERS)
+def test_genomes_get_large_tiles_for_every_thread_with_the_default_memory(cores, reducer):
+    plan = for_genomes(cores, reducer)
     assert min(plan.tile_shape) >= (248 if reducer.has_terms else 496)
-    assert memory.product_bytes(plan) <= memory.MemoryBudget(size["memory_bytes"], cores).one_product
+    assert memory.product_bytes(plan) <= memory.MemoryBudget(WorkerSettings().memory_bytes, cores).one_product
+
+
+@pytest.mark.parametrize("cores", [1, 8])
+@pytest.mark.parametrize("samples", [12, 2000])
+@pytest.mark.parametrize("basis", ["lagrange", "monomial"])
+@pytest.mark.parametrize("reducer", REDUCERS)
+def test_a_textbook_code_takes_genomes_with_the_default_memory(cores, samples, basis, reducer):
+    plan = for_genomes(cores, reducer, samples, basis=basis, p=2, q=2, workers=6)
+    assert plan.basis == basis and min(plan.tile_shape) >= min(samples, 120)
+    assert layout.has_room(plan, WorkerSettings().memory_bytes)
 
 
 @pytest.mark.parametrize("job", ["screen parity", "crowded"])

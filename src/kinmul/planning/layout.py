@@ -93,11 +93,7 @@ def _grid_cuts(draft: Plan, capacity: Capacity, budget: MemoryBudget) -> Iterato
         plan = replace(draft, block_shape=shape, stripe_bands=(draft.p, draft.q))
         if math.prod(shape) < largest / 100:
             return
-        if (
-            is_wide
-            and not fits(plan, budget, capacity.least_memory_bytes)
-            and not (plan.rounding and plan.screened)
-        ):
+        if _may_split_markers(plan) and not fits(plan, budget, capacity.least_memory_bytes):
             plan = replace(plan, splits_markers=True)
             # Each tile reads and sketches its rows anew, so smaller ones cost more than further threads gain.
             if not plan.rounding and 1.5 * math.prod(shape) < min(largest, TABLE_ROWS**2):
@@ -112,11 +108,18 @@ def _textbook_cuts(draft: Plan, capacity: Capacity, budget: MemoryBudget) -> Ite
     seen: set[tuple[int, int]] = set()
     for side in SIDES:
         plan = replace(draft, block_shape=_textbook_blocks(draft, side))
+        if _may_split_markers(plan) and not fits(plan, budget):
+            plan = replace(plan, splits_markers=True)
         if plan.block_shape not in seen and fits(plan, budget):
             seen.add(plan.block_shape)
             yield from (replace(plan, stripe_bands=bands) for bands in _stripe_shapes(plan, capacity, budget))
         if seen and side <= 512:
             return
+
+
+def _may_split_markers(plan: Plan) -> bool:
+    """Whether its tasks can take the markers in spans. A sparse matrix's screen needs whole rows."""
+    return plan.markers > MANY_MARKERS and not (plan.rounding and plan.screened)
 
 
 def _textbook_blocks(plan: Plan, side: int) -> tuple[int, int]:
