@@ -721,5 +721,28 @@ async def test_coordinators_that_mark_at_once_and_late_puts_raise_no_alarm(
         await site.store.put(key, b"?")
     assert not await site.findings()
     await mark(site)
-    await Witness(site.desk.ledger.marks, site.store).round()
+    await (last := Witness(site.desk.ledger.marks, site.store)).round()
+    await last.deleting
     assert len(await site.store.keys(keys.MARKS)) == 1 and not await site.findings()
+
+
+async def test_a_change_does_not_wait_until_old_marks_are_deleted(
+    site: Site, monkeypatch: pytest.MonkeyPatch
+):
+    monkeypatch.setattr("kinmul.integrity.witness.OLD_MARKS", 1)
+    monkeypatch.setattr("kinmul.integrity.witness.AWAY_AFTER_S", 600)
+    store, may_delete, asked = site.store, asyncio.Event(), []
+
+    async def delete_slowly(old, delete=store.delete):
+        asked.append(old)
+        await may_delete.wait()
+        await delete(old)
+
+    store.delete = delete_slowly
+    witness = Witness(site.desk.open().marks, store)
+    for _ in range(5):
+        await asyncio.gather(witness.witnessed(), witness.round())
+    may_delete.set()
+    await witness.deleting
+    [old] = asked
+    assert set(old).isdisjoint(await store.keys(keys.MARKS)) and not await site.findings()

@@ -10,7 +10,7 @@ import contextvars
 import logging
 from collections.abc import Collection
 
-from kinmul.errors import Refused, Unavailable
+from kinmul.errors import KinmulError, Unavailable
 from kinmul.integrity import marks
 from kinmul.integrity.memory import Memory
 from kinmul.ledger.marks import Marks, now
@@ -41,6 +41,7 @@ class Witness:
         self._asked = asyncio.Event()  # for a report
         self._waiting: dict[Change, asyncio.Future[str]] = {}
         self._noting: asyncio.Task[None] | None = None
+        self.deleting: asyncio.Task[None] | None = None
         self._logged = ""  # the refusal
 
     async def witnessed(self, *, is_job: bool = False) -> None:
@@ -119,9 +120,16 @@ class Witness:
             this.written = await marks.write(self._ledger, self._store, at)
             if not this.written:
                 await self._synced()
-        if len(old := [each.key for each in held if each.number < at.stored]) >= OLD_MARKS:
-            with contextlib.suppress(Refused):
-                await self._store.delete(old)
+        old = [each.key for each in held if each.number < at.stored]
+        if len(old) >= OLD_MARKS and (self.deleting is None or self.deleting.done()):
+            self.deleting = asyncio.create_task(self._delete(old))
+
+    async def _delete(self, old: list[str]) -> None:
+        """Deletes old marks beside the rounds, since a store may take as long over each as over a write."""
+        try:
+            await self._store.delete(old)
+        except KinmulError as error:
+            log.info("old marks are left for a later round: %s", error)
 
     async def _apply_recorded_mismatch(self) -> None:
         at = await self._ledger.position()
