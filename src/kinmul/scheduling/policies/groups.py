@@ -23,6 +23,8 @@ from kinmul.scheduling.state import LAST_WAVE, Group, JobState, Listing, Slot, S
 LAGGARD = 0.25  # of its rate, that a late worker is expected to have
 OWNER_LOAD = 0.8  # the share of its core beyond which an owner answers late
 
+Behind = tuple[bool, bool, float]  # a group has work left, it has no worker left, and the seconds it needs
+
 
 class Groups:
     def __init__(
@@ -107,8 +109,9 @@ class Groups:
         idle = [
             each for each in pool if each.live and each.idle and not each.slow and self._has_no_point(each)
         ]
+        known: dict[Group, Behind] = {}
         while len(idle) >= plan.workers and not plan.pinned:
-            if self._to_give_away(slowest := self._slowest())[1] <= LAST_WAVE * idle[0].threads:
+            if self._to_give_away(slowest := self._slowest(known))[1] <= LAST_WAVE * idle[0].threads:
                 return
             if self._would_overload_the_owner(slowest):
                 return
@@ -116,16 +119,20 @@ class Groups:
             idle = [worker for worker in idle if worker not in members]
             state.reserve = [worker for worker in state.reserve if worker not in members]
             self._hand_over(slowest, self._add(members))
+            del known[slowest]
 
     def share(self) -> None:
         """A group that has dealt all its stripes takes over some of the slowest one's, if that saves time.
 
         Otherwise its workers take the places of laggards, once they are through.
         """
+        known: dict[Group, Behind] = {}
         for group in self._state.groups:
-            free = not group.backlog(self._plan.needed) and group.present() and group.ahead_s <= NOTICEABLE_S
-            if free and not self._hand_over(self._slowest(), group):
-                break
+            if not group.backlog(self._plan.needed) and group.present() and group.ahead_s <= NOTICEABLE_S:
+                if not self._hand_over(slowest := self._slowest(known), group):
+                    break
+                for changed in {slowest, group}:
+                    del known[changed]
         if any(group.is_through and group.present() for group in self._state.groups):
             for slot in [slot for slot in self._state.slots if slot.state is SlotState.LAGGING]:
                 self.relieve(slot)
@@ -154,12 +161,13 @@ class Groups:
         slot = self._state.by_name.get(worker.name)
         return slot is None or (slot.up and slot.group is None)
 
-    def _slowest(self) -> Group:
-        def lateness(group: Group) -> tuple[bool, bool, float]:
-            stripes = group.backlog(self._plan.needed) / self._plan.needed / self._rate(group)
-            return bool(stripes), not group.present(), group.ahead_s + stripes * self._stripe_s
-
-        return max(self._state.groups, key=lateness)
+    def _slowest(self, known: dict[Group, Behind]) -> Group:
+        """`known` keeps each group's figures for the next call. Take a group out when its work changes."""
+        for group in self._state.groups:
+            if group not in known:
+                stripes = group.backlog(self._plan.needed) / self._plan.needed / self._rate(group)
+                known[group] = bool(stripes), not group.present(), group.ahead_s + stripes * self._stripe_s
+        return max(self._state.groups, key=known.__getitem__)
 
     def _hand_over(self, giver: Group, taker: Group) -> bool:
         waiting, count = self._to_give_away(giver, self._rate(taker))
