@@ -7,6 +7,7 @@ says how fast a pool multiplies.
 import argparse
 import asyncio
 import itertools
+import math
 import multiprocessing
 import secrets
 import time
@@ -31,7 +32,9 @@ from kinmul.net.calls import HANDSHAKE_S
 from kinmul.planning.plan import CohortFacts
 from kinmul.protocol import models
 
-PARTS = "idle", "small", "mix", "largest", "million"
+NEWCOMERS = {"lookup": 1, "lookups": 1000}  # in a panel of a million, one such job at a time
+PANEL_MARKERS, LOOKUP_EVERY_S = 175_000, 3
+PARTS = "idle", "small", "mix", "largest", "million", *NEWCOMERS
 MOST_DENSE = 1e8  # entries; a larger job asks for a sparse answer, which needs little room
 BESIDE_S = 0.25  # between the small jobs that go with each larger part
 PROBE_S = 0.02
@@ -57,17 +60,17 @@ class Users:
                     raise RuntimeError(await answer.text())
             await asyncio.sleep(0.2)
 
-    async def add(self, ledger: Ledger, source: Source) -> None:
-        upload = await ledger.cohorts.begin("user-0", secrets.token_hex(8), source.samples, MARKERS, 1)
+    async def add(self, ledger: Ledger, source: Source, markers: int) -> None:
+        upload = await ledger.cohorts.begin("user-0", secrets.token_hex(8), source.samples, markers, 1)
         facts = CohortFacts(
             id=upload.id,
             digest=secrets.token_hex(32),
             samples=source.samples,
-            markers=MARKERS,
-            max_square_norm=2 * MARKERS,
+            markers=markers,
+            max_square_norm=2 * markers,
             missing=0,
         )
-        packed = labels.pack(models.Labels(), source.samples, MARKERS)
+        packed = labels.pack(models.Labels(), source.samples, markers)
         await ledger.cohorts.complete("user-0", facts, packed, None, shared=True)
         self._cohorts[source] = upload.id
 
@@ -107,6 +110,10 @@ def traffic_of(part: str, asked: argparse.Namespace) -> tuple[list[JobRequest], 
     """Its small jobs, and its others."""
     if part in ("idle", "small"):
         return small_jobs(asked.small_jobs * (part == "small"), asked.seconds), []
+    if count := NEWCOMERS.get(part):
+        few, panel = Source(3 + count, count, stocked=True), Source(3, 1_000_000, stocked=True)
+        starts = range(0, math.ceil(asked.seconds), LOOKUP_EVERY_S)
+        return [], [JobRequest(at, 0, few, panel, "fresh") for at in starts]
     beside = small_jobs(1 / BESIDE_S, asked.seconds)
     if part == "mix":
         return beside, workload.requests(
@@ -133,7 +140,7 @@ async def play(
     probing = asyncio.create_task(users.probe(waits))
     jobs = [[asyncio.create_task(users.run(each)) for each in some] for some in (small, others)]
     await asyncio.sleep(asked.seconds)
-    if small:
+    if small or others:
         await asyncio.wait(itertools.chain(*jobs), timeout=asked.wait)
     probing.cancel()
     seconds, used, sent = (
@@ -170,9 +177,14 @@ async def measure(service: Kinmul, config: Config, asked: argparse.Namespace) ->
                 return Counter(await answer.json())
 
         users, ledger = Users(service, http), Ledger(config)
-        requests = [each for part in asked.parts for some in traffic_of(part, asked) for each in some]
-        for source in {source for each in requests for source in each.pair}:
-            await users.add(ledger, source)
+        cohorts = {
+            (source, PANEL_MARKERS if part in NEWCOMERS else MARKERS)
+            for part in asked.parts
+            for request in itertools.chain(*traffic_of(part, asked))
+            for source in request.pair
+        }
+        for source, markers in cohorts:
+            await users.add(ledger, source, markers)
         ledger.close()
         while sum(each.state != "down" for each in service.administrator.workers()) < asked.stand_ins:
             await asyncio.sleep(0.5)

@@ -26,6 +26,7 @@ from kinmul.protocol.vouchers import voucher
 from kinmul.worker.resources.turns import Gate
 
 RATE = 1e12  # multiply-adds a second
+ROW_BYTES_S = 3e9  # at which a tile of one person passes over a panel
 CHECK_S = 0.02
 DIGEST = "0" * 64
 TYPICAL = WorkerView(name="", machine="", rate=RATE, memory_bytes=2 * GIB)
@@ -165,7 +166,8 @@ class StandInDriver:
 
 @cache
 def _product_s(plan: Plan) -> float:
-    return costs.timing(plan, [TYPICAL]).product_s
+    reading_s = sum(plan.reply_shape) * plan.markers / 4 / ROW_BYTES_S
+    return max(reading_s, costs.timing(plan, [TYPICAL]).product_s)
 
 
 def _member(number: int, port: int) -> Member:

@@ -33,3 +33,12 @@ def test_the_panel_alone_decides_how_it_is_cut(workers, shape):
 def test_newcomers_who_lack_few_of_the_panels_markers_are_screened(lacking, products):
     sides = {"a": cohort(100_000, 175_000), "b": cohort(1000, 175_000, lacking)}
     assert len(planner.products_of(Request(**sides, reducer=KinshipReducer(0.0442)))) == products
+
+
+@pytest.mark.parametrize(("gib", "groups"), [(4, 64), (2, 64), (1, 96)])
+def test_a_million_take_only_as_much_of_a_large_pool_as_keeps_them_in_memory(gib, groups):
+    pool = [
+        WorkerView(name=str(n), machine=str(n % 125), rate=5e11, memory_bytes=gib << 30) for n in range(1000)
+    ]
+    request = Request(a=cohort(1_000_000, 175_000), b=cohort(1, 175_000), reducer=KinshipReducer(0.0884))
+    assert planner.plan(request, pool).groups == groups

@@ -15,15 +15,18 @@ from kinmul.planning.plan import TABLE_ROWS, Plan
 
 REGION_BYTES = 64 << 20  # for each group. The largest lookup passes that in a quarter of a second
 GROUP_BYTES = 5 << 19  # take as long to fetch as a further group costs the job's owner
+ENOUGH_GROUPS = 64  # each costs the owner about 5 ms, which is then more than it saves any lookup
 BLOCK_BYTES = 100 << 20  # at most. By 512 samples that takes 0.2 s, and its sketch is small beside it
 ENTRY_BYTES = 100  # of memory, that leave any reducer room to check a tile of 512 samples by a block
 PATCH_ROWS = 32  # a tile whose sides are multiples of this is unpacked without a copy
 
 
-def most_groups(draft: Plan) -> int:
-    """A small panel is seldom resident, and so gets smaller regions."""
+def most_groups(draft: Plan, capacity: Capacity) -> int:
+    """A small panel is seldom resident, and so gets smaller regions. A large one must stay in memory."""
     size = max(draft.a.samples, draft.b.samples) * row_bytes(draft.markers)
-    return max(1, size // REGION_BYTES, math.isqrt(size // GROUP_BYTES))
+    budget = typical_budget(capacity, capacity.threads)
+    wanted = max(1, size // REGION_BYTES, math.isqrt(size // GROUP_BYTES))
+    return min(wanted, max(ENOUGH_GROUPS, size // (budget.recent_inputs + budget.lent_to_inputs)))
 
 
 def cuts(draft: Plan, side: int, capacity: Capacity) -> list[Plan]:

@@ -168,7 +168,7 @@ def _by_panel(draft: Plan, capacity: Capacity) -> list[Plan]:
     """A lookup's cuts, with their groups."""
     if (side := draft.panel_side) is None or draft.pinned or not draft.systematic:
         return []
-    most = max(1, min(capacity.workers // draft.workers, lookups.most_groups(draft)))
+    most = max(1, min(capacity.workers // draft.workers, lookups.most_groups(draft, capacity)))
     groups = max(count for count in GROUP_COUNTS if count <= most)
     return lookups.cuts(replace(draft, groups=groups), side, capacity)
 
