@@ -7,6 +7,8 @@ import numpy as np
 import pytest
 
 import kinmul
+from kinmul.client.transport.service import ServiceConnection
+from kinmul.protocol import models
 from tests.cluster import running
 from tests.genotypes.writers import study, write
 
@@ -93,6 +95,27 @@ def test_missing_calls_are_still_refused_and_markers_left_out_are_not_taken_for_
         kinmul.kinship(panel, path, align=True, client=client)
     with warnings.catch_warnings(action="error"):
         assert len(kinmul.kinship(panel, path, min=0.0442, client=client, **PAIRWISE).to_pandas()) >= 2
+
+
+@pytest.mark.parametrize("order", [1, -1], ids=["panel first", "panel second"])
+@pytest.mark.parametrize("first_name", [PANEL.markers[0].name, "."], ids=["the same", "one unnamed"])
+def test_markers_are_sent_only_if_they_are_not_the_panels(
+    client, panel, order, first_name, tmp_path, monkeypatch
+):
+    few = replace(study(2, MARKERS, seed=2), markers=list(PANEL.markers))
+    few.markers[0], bodies, call = few.markers[0]._replace(name=first_name), [], ServiceConnection.call
+
+    def record(service, answer, method, path, body=None, **options):
+        bodies.append(body)
+        return call(service, answer, method, path, body, **options)
+
+    monkeypatch.setattr(ServiceConnection, "call", record)
+    sides = panel, write(few, tmp_path / "few.bed")
+    table = kinmul.multiply(*sides[::order], client=client, missing="pairwise")
+    [sent] = [body.labels.markers for body in bodies if isinstance(body, models.Completion)]
+    assert bool(sent.names) == (first_name == ".")
+    stored = client.cohort(table.provenance["inputs"][::order][1]["id"])
+    assert stored.labels() == client.upload(sides[1], missing="pairwise").labels()
 
 
 def test_a_panel_is_projected_at_the_loadings_markers_alone(client, panel, files):

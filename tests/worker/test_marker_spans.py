@@ -95,7 +95,9 @@ async def test_tasks_take_no_more_memory_than_the_planner_allows(job, tmp_path):
 def for_genomes(cores, reducer, samples=2000, **code):
     size = {"memory_bytes": WorkerSettings().memory_bytes, "cores": cores, "rate": 5e11 * cores}
     pool = [WorkerView(name=name, machine=name, **size) for name in "abcdef"]
-    a = CohortFacts(id="a", digest="a", samples=samples, markers=5_000_000, max_square_norm=10**7, missing=10**6)
+    a = CohortFacts(
+        id="a", digest="a", samples=samples, markers=5_000_000, max_square_norm=10**7, missing=10**6
+    )
     rounding = Rounding(counts="", fraction_bits=23, limb_bits=23, bounds=(1 << 44, 1 << 30), error=0)
     return planner.plan(
         Request(a=a, b=a, reducer=reducer, rounding=rounding if reducer.has_terms else None, **code), pool

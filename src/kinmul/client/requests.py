@@ -5,10 +5,12 @@ from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from dataclasses import dataclass, replace
+from itertools import permutations
 from typing import Any, Generic, Literal, cast
 
 from kinmul.analyses.above import least_above
 from kinmul.analyses.grm import Method
+from kinmul.client.cohorts import upload as uploading
 from kinmul.client.cohorts.cohort import Cohort
 from kinmul.client.cohorts.deriving import StoredSource
 from kinmul.client.cohorts.inputs import Input, read_inputs
@@ -193,20 +195,19 @@ def _store(
     a, b = resolve(client, a), None if b is None else resolve(client, b)
     given = [a] if b is None else [a, b]
     sides: Sequence[Cohort | Source] = [side for side in given if isinstance(side, Cohort)]
-    lookup, new_from = None, list(map(_first_newcomer, sides))
+    lookup, markers_of, new_from = None, None, list(map(_first_newcomer, sides))
     if len(sides) < len(given) or reading.filters:  # or else no labels need be fetched
         with monitor.reading():
             sources = read_inputs(a, b, reading)
         for note in mostly_not_found(sources, reading):
             monitor.note(note)
         lookup = spread(sources, either_allele=pairs == "kinship") if pairs else None
-        new_from = list(map(_first_newcomer, sources))
+        markers_of, new_from = _with_the_same_markers(sources), list(map(_first_newcomer, sources))
         sides = [_unchanged(client, source) or source for source in lookup or sources]
     uploaded: list[Cohort] = []
     with deleted_if_refused(uploaded):
-        new = iter(
-            _upload(client, [side for side in sides if not isinstance(side, Cohort)], monitor, uploaded)
-        )
+        unstored = [side for side in sides if not isinstance(side, Cohort)]
+        new = iter(_upload(client, unstored, monitor, uploaded, markers_of))
     cohorts = [side if isinstance(side, Cohort) else next(new) for side in sides]
     if cohorts[0].info.has_marker_labels != cohorts[-1].info.has_marker_labels and not lookup:
         labelled, bare = ("A", "B") if cohorts[0].info.has_marker_labels else ("B", "A")
@@ -234,8 +235,21 @@ def _unchanged(client: Client, source: Source) -> Cohort | None:
     )
 
 
+def _with_the_same_markers(sources: Sequence[Source]) -> models.CohortInfo | None:
+    """Of a stored cohort and a file, the cohort if `open_stored` has found that it has the file's markers."""
+    for stored, other in permutations(sources, 2):
+        if isinstance(stored, StoredSource) and not (stored.changed or isinstance(other, StoredSource)):
+            is_same = stored.labels.markers and stored.labels.markers is other.labels.markers
+            return stored.parent if is_same else None
+    return None
+
+
 def _upload(
-    client: Client, sources: Sequence[Source], monitor: Monitor, uploaded: list[Cohort]
+    client: Client,
+    sources: Sequence[Source],
+    monitor: Monitor,
+    uploaded: list[Cohort],
+    markers_of: models.CohortInfo | None = None,
 ) -> list[Cohort]:
     """Uploads them at once. If one fails or is interrupted, the other stops too, and both can be resumed.
 
@@ -257,7 +271,12 @@ def _upload(
                 progress(sum(done), total)
 
         try:
-            cohort = client.upload(sources[side], progress=advance)
+            if markers_of:
+                options: dict[str, Any] = {"name": None, "shared": False, "markers_of": markers_of}
+                info = uploading.upload(client._service, sources[side], progress=advance, **options)
+                cohort = Cohort(client._service, info)
+            else:
+                cohort = client.upload(sources[side], progress=advance)
         except BaseException as error:
             failures.append(error)
             raise

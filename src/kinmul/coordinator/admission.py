@@ -25,7 +25,7 @@ from kinmul.coordinator.service import Service, not_found
 from kinmul.data.chunks import compress, digest
 from kinmul.errors import Refused, Unavailable
 from kinmul.integrity import bucket
-from kinmul.ledger.records.cohorts import CohortRecord
+from kinmul.ledger.records.cohorts import CohortRecord, PackedLabels
 from kinmul.ledger.records.jobs import JobRecord, JobRequest, StoredTable, Work, key_spent, too_many
 from kinmul.planning import growth
 from kinmul.planning.census import Census
@@ -40,6 +40,7 @@ from kinmul.store import keys
 # The limits of small and of medium jobs, in seconds of the whole pool. A user's jobs are counted in each
 # class apart, so that their small ones do not wait behind their own large ones.
 SIZE_CLASSES_S = (1, 30)
+REMEMBERED_MARKER_LISTS = 4096
 MOST_RELATED = 1 << 24  # samples. No plan has so many, but they are counted and listed before it is made
 
 log = logging.getLogger(__name__)
@@ -338,18 +339,39 @@ def _refuse_missing(reference: str, cohort: CohortFacts) -> None:
 
 
 async def _refuse_sex_chromosomes(service: Service, user: str, cohort: CohortRecord) -> None:
+    """Markers that have passed are not read again: both sides of every lookup in a panel have the same.
+
+    Each user's are remembered apart, or a quick answer would show what markers another has.
+    """
     if "markers" not in cohort.label_digests:
         return
-    if (packed := await service.ledger.cohorts.labels(user, cohort.facts.id)) is None:
-        raise not_found("cohort", cohort.facts.id)
-    size = labels.json_bytes(packed.marker_labels, packed.sample_labels)
-    if count := await service.offload.run(user, size, labels.not_autosomal, packed, user):
+    passed, key = service.autosomal_markers, (user, cohort.label_digests["markers"])
+    packed = await _labels_of(service, user, cohort, omit_markers=key in passed)
+    size = labels.json_bytes(packed.sample_labels)
+    declared = await service.offload.run(user, size, labels.declared_autosomes, packed)
+    if key in passed and passed[key] == declared:
+        return
+    if not packed.marker_labels:
+        packed = await _labels_of(service, user, cohort)
+    size += labels.json_bytes(packed.marker_labels)
+    if count := await service.offload.run(user, size, labels.not_autosomal, packed):
         raise Refused(
             "bad-input",
             f"cohort {cohort.name or cohort.facts.id!r} has {count:,} markers on X, Y or MT, which bias "
             "relatedness; make a cohort without them by `kinmul cohorts filter --autosomes`, or pass "
             "--all-chromosomes to count them",
         )
+    passed[key] = declared
+    if len(passed) > REMEMBERED_MARKER_LISTS:
+        del passed[next(iter(passed))]
+
+
+async def _labels_of(
+    service: Service, user: str, cohort: CohortRecord, *, omit_markers: bool = False
+) -> PackedLabels:
+    if packed := await service.ledger.cohorts.labels(user, cohort.facts.id, omit_markers=omit_markers):
+        return packed
+    raise not_found("cohort", cohort.facts.id)
 
 
 async def _match_markers(service: Service, resolved: ResolvedSubmission) -> None:
@@ -364,9 +386,7 @@ async def _match_markers(service: Service, resolved: ResolvedSubmission) -> None
     digests = {cohort.label_digests.get("markers") for cohort in (a, b)}
     if None in digests or len(digests) == 1:  # a cohort without labels can only be meant by position
         return
-    of_a, of_b = [await service.ledger.cohorts.labels(resolved.user, cohort.facts.id) for cohort in (a, b)]
-    if of_a is None or of_b is None:
-        raise not_found("cohort", (a if of_a is None else b).facts.id)
+    of_a, of_b = [await _labels_of(service, resolved.user, cohort) for cohort in (a, b)]
     size = labels.json_bytes(of_a.marker_labels, of_b.marker_labels, of_a.sample_labels, of_b.sample_labels)
     if why := await service.offload.run(resolved.user, size, labels.differences, of_a, of_b):
         raise Refused("bad-input", f"{first} and {second}: {why}")

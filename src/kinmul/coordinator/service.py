@@ -46,6 +46,8 @@ class Service:
     migrated: asyncio.Event = field(default_factory=asyncio.Event)
     bucket_claimed: asyncio.Event = field(default_factory=asyncio.Event)
     stored_counts: set[str] = field(default_factory=set)  # the keys of the marker counts that it has stored
+    # By a user and a digest of markers that are all autosomal, the number of autosomes that was declared.
+    autosomal_markers: dict[tuple[str, str], int | None] = field(default_factory=dict)
     plans: RecentPlans = field(default_factory=RecentPlans)
     warnings: list[str] = field(default_factory=list)
     # Few, because the threads share the interpreter with running jobs.

@@ -45,9 +45,9 @@ class Census:
     def add(self, places: Iterable[tuple[str, int]]) -> None:
         """Takes the chromosome and the position of some markers."""
         for chromosome, run in groupby(places, key=itemgetter(0)):
-            name, positions = bare_name(chromosome), [position for _, position in run]
+            name, positions = bare_name(chromosome), list(map(itemgetter(1), run))
             self.counts[name] += len(positions)
-            self._ends[name] = max(self._ends[name], *positions)
+            self._ends[name] = max(self._ends[name], max(positions))
 
     def require_human(self, name: str) -> None:
         """Refuses a cohort whose chromosomes are unlike people's."""

@@ -222,6 +222,7 @@ class Completion(RequestBody):
     digests: list[Digest] = Field(fail_fast=True)  # of every chunk, in order
     labels: Labels = Labels()
     ids: Digest | None = None  # of sample IDs that were sent in blocks instead; see `protocol/ids.py`
+    markers_of: Name | None = None  # a cohort that you can use, whose marker labels this one is to have
     name: CohortName | None = None  # if another of your cohorts has this name, it loses it
     shared: bool = False
     earlier: Name | None = None  # a cohort of your own, from which to copy the chunks that you did not send

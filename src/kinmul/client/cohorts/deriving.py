@@ -9,6 +9,7 @@ import uuid
 from collections.abc import Sequence
 from dataclasses import dataclass
 
+import msgspec
 import numpy as np
 
 from kinmul.client.cohorts.upload import (
@@ -29,6 +30,7 @@ from kinmul.data.cohorts.view import View
 from kinmul.data.id_blocks import IdList
 from kinmul.data.labels import UNKNOWN_ALLELE, UNNAMED, Marker, SourceLabels, Step, are_a_frames
 from kinmul.data.packing import MISSING
+from kinmul.data.panel import markers_from
 from kinmul.data.tallies import SKIPPED, WEIGHT_BITS, Weights
 from kinmul.errors import Corrupt, Refused
 from kinmul.protocol import choices, count_sums, label_digests, models, numbers, receipts
@@ -134,8 +136,15 @@ def _are_its_markers(markers: list[Marker], cohort: models.CohortInfo) -> bool:
     if len(markers) != cohort.markers or not cohort.has_marker_labels:
         return False
     lists = lists_of(markers)
-    has_alleles = all(lists.counted or [""]) and all(lists.other or [""])
-    return has_alleles and has_markers(cohort, models.Labels(markers=lists))
+    try:  # a fifth of the time that the model takes. Should it ever write other JSON, they are only fetched
+        text = msgspec.json.encode(lists)
+    except (TypeError, UnicodeError):
+        return False
+    return (
+        all(lists.get("counted", [""]))
+        and all(lists.get("other", [""]))
+        and chunks.digest(text) == cohort.label_digests["markers"]
+    )
 
 
 def count_calls(
@@ -232,7 +241,7 @@ def derive(
         except Corrupt:
             abandon(service, upload)
             raise
-    return with_labels(service, cohort, whole.labels, is_own=bool(name or shared))
+    return with_labels(service, cohort, label_digests.of_labels(whole.labels), is_own=bool(name or shared))
 
 
 def _make_chunks(
@@ -308,7 +317,7 @@ def _markers(lists: models.Markers, count: int) -> list[Marker] | None:
     collects = gc.isenabled()
     gc.disable()  # or going through the growing list again and again takes four times as long as making it
     try:
-        return list(map(Marker, lists.names or [UNNAMED] * count, *places, *alleles))
+        return markers_from(lists.names or [UNNAMED] * count, *places, *alleles)
     finally:
         if collects:
             gc.enable()

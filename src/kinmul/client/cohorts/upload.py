@@ -12,6 +12,7 @@ from contextlib import ExitStack, closing, contextmanager, nullcontext, suppress
 from functools import partial
 from operator import itemgetter
 from pathlib import Path
+from typing import Any
 
 from kinmul.client.cohorts.sending import Sender
 from kinmul.client.transport import ids
@@ -38,10 +39,19 @@ ANNOUNCED = 256  # chunks in one call
 
 
 def upload(
-    service: ServiceConnection, source: Source, *, name: str | None, shared: bool, progress: Progress | None
+    service: ServiceConnection,
+    source: Source,
+    *,
+    name: str | None,
+    shared: bool,
+    progress: Progress | None,
+    markers_of: models.CohortInfo | None = None,
 ) -> models.CohortInfo:
+    """`markers_of` is a cohort that is known to have the source's marker labels, which are then not sent."""
     # Made first, so that a bad name or too many labels are refused before any chunk is sent.
-    whole = validated(models.Completion, digests=[], labels=labels_of(source), name=name, shared=shared)
+    fields = {"name": name, "shared": shared, "markers_of": markers_of and markers_of.id}
+    labels = labels_of(source, omit_markers=bool(markers_of))
+    whole = validated(models.Completion, digests=[], labels=labels, **fields)
     completion, id_blocks = ids.set_apart(whole)
     label_limits.refuse_too_large(completion.labels)
     is_long = chunks.chunk_count(source.samples, source.markers) >= WORTH_RESUMING
@@ -56,11 +66,8 @@ def upload(
             temporary=source.temporary,
         )
         cohort = Uploader(service, source, request, id_blocks).run(completion, progress)
-    return with_labels(service, cohort, whole.labels, is_own=True)
-
-
-def has_labels(cohort: models.CohortInfo, labels: models.Labels) -> bool:
-    return cohort.label_digests == label_digests.of_labels(labels)
+    unsent = {"markers": markers_of.label_digests["markers"]} if markers_of else {}
+    return with_labels(service, cohort, label_digests.of_labels(whole.labels) | unsent, is_own=True)
 
 
 def has_markers(cohort: models.CohortInfo, labels: models.Labels) -> bool:
@@ -68,10 +75,10 @@ def has_markers(cohort: models.CohortInfo, labels: models.Labels) -> bool:
 
 
 def with_labels(
-    service: ServiceConnection, cohort: models.CohortInfo, sent: models.Labels, *, is_own: bool
+    service: ServiceConnection, cohort: models.CohortInfo, digests: dict[str, str], *, is_own: bool
 ) -> models.CohortInfo:
-    """The cohort, if the service has stored what was sent. `is_own` says that no other call was given it."""
-    if has_labels(cohort, sent):
+    """The cohort, if its labels have these digests. `is_own` says that no other call was given it."""
+    if cohort.label_digests == digests:
         return cohort
     remedy = "delete it, "
     if is_own:
@@ -270,25 +277,26 @@ class Uploader:
                 earlier = None
 
 
-def lists_of(markers: list[Marker] | None) -> models.Markers:
+def lists_of(markers: list[Marker] | None) -> dict[str, list[Any]]:
+    """The fields of a `models.Markers`."""
     if not markers:
-        return models.Markers()
+        return {}
     fields = ("names", "chromosomes", "positions", "counted", "other")
     # `zip` would make an iterator for each marker, and Python would search them all for cycles many times.
     lists = {field: list(map(itemgetter(place), markers)) for place, field in enumerate(fields)}
     if not markers[0].counted:  # a DataFrame or DataArray, which may have only names
         lists = {field: values for field, values in lists.items() if any(values)}
-    return validated(models.Markers, **lists)
+    return lists
 
 
-def labels_of(source: Source) -> models.Labels:
+def labels_of(source: Source, *, omit_markers: bool = False) -> models.Labels:
     labels = source.labels
     return validated(
         models.Labels,
         samples=labels.samples and list(labels.samples),
         families=labels.families and list(labels.families),
         pedigree=needed_pedigree(source),
-        markers=lists_of(labels.markers),
+        markers=validated(models.Markers, **lists_of(None if omit_markers else labels.markers)),
         alignment=source.report or None,
         sources=list(source.files),
         steps=[step._asdict() for step in source.steps],

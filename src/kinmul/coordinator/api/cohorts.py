@@ -159,6 +159,7 @@ async def complete_upload(
         raise Refused("bad-input", "a batch gets its cohort's name and shares; leave out name and shared")
     digests = dict(enumerate(asked.digests))
     if upload.state == "staging" and await _reserve(service, user.name, upload, digests):
+        asked = await _with_markers(service, user.name, upload, asked)
         cohort = await _confirm(
             service, user.name, upload, await _with_ids(service, user.name, upload, asked)
         )
@@ -387,6 +388,26 @@ async def _with_ids(
     )
     work = labels.json_bytes(asked.labels.sample_labels), labels.with_ids_in_blocks
     return replace(asked, labels=await service.offload.run(user, *work, asked.labels, asked.ids, families))
+
+
+async def _with_markers(
+    service: Service, user: str, upload: UploadRecord, asked: completion.CheckedCompletion
+) -> completion.CheckedCompletion:
+    """Its labels have a copy of the markers of the cohort that it names, if it names one."""
+    if not (reference := asked.markers_of):
+        return asked
+    if upload.base:
+        raise Refused("bad-input", "a batch gets its cohort's markers; leave out markers_of")
+    other = (await find_cohort(service, user, reference)).facts
+    if other.markers != upload.markers:
+        raise Refused(
+            "bad-input",
+            f"cohort {reference!r} has {other.markers:,} markers and the upload has {upload.markers:,}; "
+            "leave out markers_of",
+        )
+    if not (theirs := await service.ledger.cohorts.labels(user, other.id)):
+        raise not_found("cohort", reference)
+    return replace(asked, labels=labels.with_markers_of(theirs, asked.labels))
 
 
 async def _confirm(

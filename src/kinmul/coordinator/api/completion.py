@@ -28,6 +28,7 @@ class CheckedCompletion:
     allow_duplicate_ids: bool = False
     ids: str | None = None  # the digest of sample IDs that were sent in blocks
     choice: bytes = b""
+    markers_of: str | None = None  # the cohort that has its marker labels, if they were not sent
 
 
 # These mirror `models.Completion`. Pydantic parses a whole document before it validates any of it, so 120 MB
@@ -54,6 +55,7 @@ class _Outline(msgspec.Struct, forbid_unknown_fields=True):
     digests: list[str]
     labels: _Labels = msgspec.field(default_factory=_Labels)
     ids: str | None = None
+    markers_of: str | None = None
     name: str | None = None
     shared: bool = False
     earlier: str | None = None
@@ -75,6 +77,8 @@ def read(body: bytes, samples: int, markers: int, user: str = "", seam_rows: int
         raise Refused("bad-input", f"the request's body cannot be read: {error!s:.300}") from None
     if asked.ids and (asked.labels.samples, asked.labels.families) != (None, None):
         raise Refused("bad-input", "the sample IDs are given both in blocks and among the labels")
+    if asked.markers_of and packed_markers.digests:
+        raise Refused("bad-input", "the markers are given both by markers_of and among the labels")
     if len(asked.digests) != (chunks := chunk_count(samples, markers)):
         raise Refused(
             "bad-input", f"the upload has {chunks:,} chunks, but {len(asked.digests):,} digests were sent"
@@ -94,6 +98,7 @@ def read(body: bytes, samples: int, markers: int, user: str = "", seam_rows: int
         asked.allow_duplicate_ids,
         asked.ids,
         choice=asked.choice.encode(),
+        markers_of=asked.markers_of,
     )
 
 

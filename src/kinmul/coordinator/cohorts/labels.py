@@ -2,7 +2,6 @@
 
 import zlib
 from collections.abc import Iterator, Mapping, Sized
-from functools import lru_cache
 from itertools import repeat
 from typing import Any, NamedTuple
 
@@ -70,7 +69,18 @@ def pack(
     if len(notes) > NOTES_BYTES or _depth(labels.alignment) > 16:
         raise notes_too_large()
     digests = label_digests.of_samples(labels) | of_markers.digests
-    packed = PackedLabels(digests, zlib.compress(of_samples, label_limits.LEVEL), of_markers.packed)
+    return _within_limit(
+        PackedLabels(digests, zlib.compress(of_samples, label_limits.LEVEL), of_markers.packed)
+    )
+
+
+def with_markers_of(other: PackedLabels, own: PackedLabels) -> PackedLabels:
+    """Gives labels that have no markers those of another cohort."""
+    digests = {kind: digest for kind, digest in other.label_digests.items() if kind == "markers"}
+    return _within_limit(PackedLabels(own.label_digests | digests, own.sample_labels, other.marker_labels))
+
+
+def _within_limit(packed: PackedLabels) -> PackedLabels:
     size = len(packed.sample_labels) + len(packed.marker_labels)
     label_limits.refuse_above(label_limits.PACKED_BYTES, size, "compressed")
     return packed
@@ -137,21 +147,18 @@ def differences(a: PackedLabels, b: PackedLabels) -> str | None:
     return marker_differences(left, right, autosomes=autosomes)
 
 
-def not_autosomal(packed: PackedLabels, user: str = "") -> int:
+def not_autosomal(packed: PackedLabels) -> int:
     """How many markers lie on X, Y or MT. Refuses a cohort in which 23, 24 or 26 may be autosomes."""
-    census = _census(user, packed.marker_labels)
-    declared = recorded_autosomes(_steps(packed))
+    markers, census, declared = _markers(packed), species.Census(), declared_autosomes(packed)
+    census.add(zip(markers.chromosomes or (), markers.positions or repeat(0), strict=False))
     if not declared and species.NUMBERED & census.counts.keys():
         census.require_human("the cohort")
     return sum(count for name, count in census.counts.items() if not is_autosome(name, declared))
 
 
-@lru_cache(maxsize=2)
-def _census(user: str, marker_labels: bytes) -> species.Census:
-    """Both sides of every lookup in a panel have the same. As in a completion, each user's are kept apart."""
-    markers, census = models.Markers.model_validate_json(zlib.decompress(marker_labels)), species.Census()
-    census.add(zip(markers.chromosomes or (), markers.positions or repeat(0), strict=False))
-    return census
+def declared_autosomes(packed: PackedLabels) -> int | None:
+    """How many autosomes the cohort's files said that its species has, if they did."""
+    return recorded_autosomes(_steps(packed))
 
 
 def _steps(packed: PackedLabels) -> list[Step]:
