@@ -19,6 +19,12 @@ Report = TypeVar("Report", pytest.TestReport, pytest.CollectReport)
 _HARDWARE = "it needs other hardware"
 
 
+def pytest_configure() -> None:
+    """Debian keeps pgbouncer and nft off an ordinary user's PATH, though neither needs root."""
+    if "/usr/sbin" not in os.get_exec_path():
+        os.environ["PATH"] = os.pathsep.join([*os.get_exec_path(), "/usr/sbin"])
+
+
 def packages(*names: str) -> str:
     return f"a program is missing; on Debian, run `apt-get install {' '.join(names)}`"
 
