@@ -2,6 +2,7 @@
 
 import warnings
 from dataclasses import replace
+from functools import cache
 
 import numpy as np
 import pytest
@@ -13,16 +14,22 @@ from tests.cluster import running
 from tests.genotypes.writers import study, write
 
 MARKERS, SHARED = 33_001, 9000
-PANEL = study(4200, MARKERS, missing=0.002)
-PANEL.markers[32_000:] = [marker._replace(chromosome="X") for marker in PANEL.markers[32_000:]]
 COLUMNS = np.random.default_rng(0).permutation(MARKERS)[:SHARED]
 PAIRWISE = {"align": True, "missing": "pairwise"}
 
 
+@cache
+def people():
+    """The panel's. They take seconds to draw, so collecting this file must not draw them."""
+    drawn = study(4200, MARKERS, missing=0.002)
+    drawn.markers[32_000:] = [marker._replace(chromosome="X") for marker in drawn.markers[32_000:]]
+    return drawn
+
+
 def newcomers(columns=COLUMNS):
     """Two are in the panel. They have some of its markers, and count the other allele at every fifth."""
-    few = replace(study(5, len(columns), seed=1), markers=[PANEL.markers[column] for column in columns])
-    few.calls[:2] = PANEL.calls[[7, 4100]][:, columns]
+    few = replace(study(5, len(columns), seed=1), markers=[people().markers[column] for column in columns])
+    few.calls[:2] = people().calls[[7, 4100]][:, columns]
     few.calls[:, ::5] = np.array([2, 1, 0, 3])[few.calls[:, ::5]]
     few.markers[::5] = [m._replace(counted=m.other, other=m.counted) for m in few.markers[::5]]
     return few
@@ -37,7 +44,7 @@ def cluster():
 @pytest.fixture(scope="module")
 def files(tmp_path_factory):
     folder = tmp_path_factory.mktemp("files")
-    return write(PANEL, folder / "panel.bed"), write(newcomers(), folder / "few.vcf")
+    return write(people(), folder / "panel.bed"), write(newcomers(), folder / "few.vcf")
 
 
 @pytest.fixture(scope="module")
@@ -80,7 +87,7 @@ def test_kinship_runs_on_the_panel_itself_and_equals_that_of_its_files(client, p
 
 @pytest.mark.parametrize("order", [1, -1], ids=["panel first", "panel second"])
 def test_a_table_counts_the_alleles_of_its_first_input(client, panel, files, order):
-    sides = [PANEL.calls[:, COLUMNS], newcomers().calls][::order]
+    sides = [people().calls[:, COLUMNS], newcomers().calls][::order]
     sides[1][:, ::5] = np.array([2, 1, 0, 3])[sides[1][:, ::5]]
     a, b = ((side % 3).astype(np.float32) for side in sides)
     table = kinmul.multiply(*(panel, files[1])[::order], client=client, **PAIRWISE)
@@ -89,20 +96,23 @@ def test_a_table_counts_the_alleles_of_its_first_input(client, panel, files, ord
 
 
 def test_missing_calls_are_still_refused_and_markers_left_out_are_not_taken_for_them(client, panel, tmp_path):
-    complete = np.flatnonzero((PANEL.calls[[7, 4100], :2000] < 3).all(axis=0))
+    complete = np.flatnonzero((people().calls[[7, 4100], :2000] < 3).all(axis=0))
     path = write(newcomers(complete), tmp_path / "few.vcf")
-    with pytest.raises(kinmul.Refused, match=f"has {(PANEL.calls[:, complete] == 3).sum():,} missing calls"):
+    with pytest.raises(
+        kinmul.Refused, match=f"has {(people().calls[:, complete] == 3).sum():,} missing calls"
+    ):
         kinmul.kinship(panel, path, align=True, client=client)
     with warnings.catch_warnings(action="error"):
         assert len(kinmul.kinship(panel, path, min=0.0442, client=client, **PAIRWISE).to_pandas()) >= 2
 
 
 @pytest.mark.parametrize("order", [1, -1], ids=["panel first", "panel second"])
-@pytest.mark.parametrize("first_name", [PANEL.markers[0].name, "."], ids=["the same", "one unnamed"])
+@pytest.mark.parametrize("unnamed", [False, True], ids=["the same", "one unnamed"])
 def test_markers_are_sent_only_if_they_are_not_the_panels(
-    client, panel, order, first_name, tmp_path, monkeypatch
+    client, panel, order, unnamed, tmp_path, monkeypatch
 ):
-    few = replace(study(2, MARKERS, seed=2), markers=list(PANEL.markers))
+    few = replace(study(2, MARKERS, seed=2), markers=list(people().markers))
+    first_name = "." if unnamed else few.markers[0].name
     few.markers[0], bodies, call = few.markers[0]._replace(name=first_name), [], ServiceConnection.call
 
     def record(service, answer, method, path, body=None, **options):
@@ -113,7 +123,7 @@ def test_markers_are_sent_only_if_they_are_not_the_panels(
     sides = panel, write(few, tmp_path / "few.bed")
     table = kinmul.multiply(*sides[::order], client=client, missing="pairwise")
     [sent] = [body.labels.markers for body in bodies if isinstance(body, models.Completion)]
-    assert bool(sent.names) == (first_name == ".")
+    assert bool(sent.names) == unnamed
     stored = client.cohort(table.provenance["inputs"][::order][1]["id"])
     assert stored.labels() == client.upload(sides[1], missing="pairwise").labels()
 
@@ -121,7 +131,7 @@ def test_markers_are_sent_only_if_they_are_not_the_panels(
 def test_a_panel_is_projected_at_the_loadings_markers_alone(client, panel, files):
     """Loadings travel as a small cohort, but one in which every code is a digit."""
     options = {"client": client, "missing": "pairwise"}
-    few = {"keep": PANEL.samples[:40], "extract": [marker.name for marker in PANEL.markers[:300]]}
+    few = {"keep": people().samples[:40], "extract": [marker.name for marker in people().markers[:300]]}
     onto = kinmul.pca(panel, 2, **few, **options)
     stored, read = (kinmul.project(each, onto, align=True, **options) for each in (panel, files[0]))
     assert np.array_equal(stored.scores, read.scores)
