@@ -1,32 +1,27 @@
 """Warm jobs on common variants, timed until their answers are read: median and worst seconds.
 
-It uses only the public client and imports no other benchmark, so any version's Python can run this file.
+It uses only the public client, so any version's Python can run it from this folder's parent.
 """
 
 import argparse
 import contextlib
-import json
-import os
 import statistics
-import subprocess
-import sys
-import tempfile
 import time
 import uuid
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from functools import partial
 from multiprocessing import get_context
-from pathlib import Path
 from typing import Any
 
 import numpy as np
 import psutil
 
 import kinmul
+from benchmarks import service
+from benchmarks.service import Cluster
 
 MARKERS, TWINS = 60_000, 100
-Cluster = dict[str, Any]
 
 
 def genotypes(samples: int, markers: int = MARKERS, missing: float = 0) -> np.ndarray:
@@ -47,21 +42,9 @@ def genotypes(samples: int, markers: int = MARKERS, missing: float = 0) -> np.nd
 
 @contextlib.contextmanager
 def started(workers: int, settings: Sequence[str] = ()) -> Iterator[Cluster]:
-    with tempfile.TemporaryDirectory() as folder:
-        Path(folder).chmod(0o755)
-        argv = [sys.executable, "-m", "kinmul", "up", "--dir", folder, "--workers", str(workers)]
-        argv += [f"--set={each}" for each in settings]
-        up = subprocess.Popen(
-            [*argv, "--worker-nodes", str(workers)], stdout=subprocess.DEVNULL, stderr=subprocess.STDOUT
-        )
-        try:
-            while not (listing := Path(folder, "cluster.json")).exists():
-                assert up.poll() is None, "kinmul up has ended"
-                time.sleep(0.2)
-            yield json.loads(listing.read_text())
-        finally:
-            up.terminate()
-            up.wait()
+    options = "--workers", workers, "--worker-nodes", workers, *(f"--set={each}" for each in settings)
+    with service.folder() as home, service.running(home, *options) as cluster:
+        yield cluster
 
 
 def processes(cluster: Cluster, role: str | None = None) -> list[psutil.Process]:
@@ -151,40 +134,6 @@ def above(cluster: Cluster) -> None:
     report("200000 x 200000 x 512 above", cluster, submit, read, 1)
 
 
-def write_bed(prefix: Path, calls: np.ndarray, markers: np.ndarray) -> Path:
-    """These markers of the samples. Marker n lies at 1,000 n on chromosome 1."""
-    codes = np.zeros((len(calls) + -len(calls) % 4, len(markers)), np.uint8)
-    chosen = calls.take(markers, axis=1)
-    codes[: len(calls)] = 3 - chosen - (chosen >> 1)
-    packed = codes[::4] | codes[1::4] << 2 | codes[2::4] << 4 | codes[3::4] << 6
-    prefix.with_suffix(".bim").write_text("".join(f"1 rs{n} 0 {n + 1}000 A G\n" for n in markers))
-    prefix.with_suffix(".fam").write_text(
-        "".join(f"0 {prefix.name}{n} 0 0 0 -9\n" for n in range(len(calls)))
-    )
-    prefix.with_suffix(".bed").write_bytes(b"\x6c\x1b\x01" + packed.T.tobytes())
-    return prefix.with_suffix(".bed")
-
-
-def aligned(cluster: Cluster) -> None:
-    """The whole command, for people of a stored panel. Each file lacks another tenth of its markers."""
-    client, panel, draw = connect(cluster), genotypes(20_000), np.random.default_rng()
-    env = os.environ | {"KINMUL_URL": cluster["url"], "KINMUL_TOKEN": cluster["token"]}
-    with tempfile.TemporaryDirectory() as folder:
-        client.upload(write_bed(Path(folder, "panel"), panel, np.arange(MARKERS)), "panel")
-        for count in (1, 1, 1, 1000):
-            kept, out = np.flatnonzero(draw.random(MARKERS) < 0.9), Path(folder, "pairs.kin0")
-            few = write_bed(Path(folder, "few"), panel[draw.integers(TWINS, 10_000) :][:count], kept)
-            argv = [sys.executable, "-m", "kinmul", "kinship", "panel", str(few), "--align", "--min=0.0442"]
-            stored, before, began = client.me().stored_bytes, cpu_s(cluster), time.perf_counter()
-            subprocess.run([*argv, "-o", str(out)], env=env, check=True, capture_output=True)
-            took_s, more = time.perf_counter() - began, client.me().stored_bytes - stored
-            assert len(out.read_text().splitlines()) == 1 + count
-            print(
-                f"{count} aligned: {took_s:.3g}, CPU {cpu_s(cluster) - before:.3g}, {more / 1e6:.3g} MB more"
-            )
-            out.unlink()
-
-
 def register(cluster: Cluster) -> None:
     client, animals = connect(cluster), genotypes(300_000, 3552)
     cohorts = client.upload(animals), client.upload(animals[1000:2000])
@@ -194,25 +143,6 @@ def register(cluster: Cluster) -> None:
 
     report(
         "1000 x 300000 x 3552", cluster, partial(client.kinship, *cohorts, min=0.125, reuse=False), read, 3
-    )
-
-
-def passing(cluster: Cluster) -> None:
-    """Tiny jobs beside another researcher's long one, which has many entries and few multiply-adds."""
-    client, a = connect(cluster), genotypes(128, 1000)
-    other = kinmul.connect(cluster["url"], token=client.add_user("passer"))
-    small, narrow = other.upload(a), [client.upload(genotypes(200_000, 16)) for _ in range(2)]
-    job, read, times = client.above(*narrow, threshold=63.5), block_reader(a, a), []
-    with ThreadPoolExecutor(1) as thread:
-        ending = thread.submit(job.wait)
-        while not ending.done():
-            began = time.perf_counter()
-            read(other.submit(small, reuse=False).result())
-            times.append(time.perf_counter() - began)
-        ending.result()
-    print(
-        f"{len(times)} tiny jobs in {sum(times):.3g} s beside a narrow one: "
-        f"read {statistics.median(times):.3g} ({max(times):.3g})"
     )
 
 
@@ -271,12 +201,10 @@ CASES: dict[str, Callable[[Cluster], None]] = {
     "lookup": partial(dense, rows=200, columns=50_000, runs=5),
     "kinship": kinship,
     "above": above,
-    "aligned": aligned,
     "register": register,
     "tiny": tiny,
     "tiny-alone": partial(tiny, users=1, seconds=4),
     "tiny-many": partial(tiny, users=32),
-    "passing": passing,
     "frozen-store": frozen_store,
 }
 
