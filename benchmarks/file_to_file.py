@@ -99,7 +99,9 @@ CASES = {
 
 
 def plink2(options: Options) -> tuple[object, ...]:
-    return options.plink2, "--threads", options.plink2_threads, "--memory", options.plink2_memory
+    """Debian's plink2 does not limit OpenBLAS's threads, which then fight its own for the cores."""
+    blas = "env", f"OPENBLAS_NUM_THREADS={options.plink2_blas_threads}"
+    return *blas, options.plink2, "--threads", options.plink2_threads, "--memory", options.plink2_memory
 
 
 def time_kinmul(case: Case, shell: Shell, options: Options) -> tuple[float, str]:
@@ -153,6 +155,7 @@ def arguments(argv: Sequence[str] | None) -> Options:
     add("--keep", type=Path, metavar="DIR", help="keeps the files and the peers' runs, for another --kinmul")
     add("--plink2", default="plink2")
     add("--plink2-threads", type=int, default=CORES)
+    add("--plink2-blas-threads", type=int, default=1)
     add("--plink2-memory", type=int, default=16_000, help="megabytes")
     add("--sgkit", type=os.path.abspath, default=sys.executable, help="a Python with sgkit[plink]")
     add("--sgkit-chunks", type=int, nargs=2, default=[4000, 4000], help="markers and samples")

@@ -188,7 +188,7 @@ def main(argv: Sequence[str] | None = None) -> None:
     parser.add_argument("--keep", action="store_true", help="the jobs")
     options = parser.parse_args(argv)
     with folder(None, keep=False) as scratch:
-        directory = options.dir or scratch / "cluster"
+        directory = options.dir or scratch
         with nullcontext() if options.dir else running(directory, "--workers", 3):
             for samples in options.samples:
                 measure(directory, options, samples)

@@ -25,7 +25,7 @@ PROBED_SAMPLES = 50
 def arguments(argv: Sequence[str] | None) -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python -m benchmarks.upload_memory", description=__doc__)
     parser.add_argument("--samples", type=int, default=200_000)
-    parser.add_argument("--markers", type=int, default=60_000)
+    options.add_data(parser)
     options.add_cluster(parser, workers=4)
     return parser.parse_args(argv)
 
