@@ -57,6 +57,7 @@ class Case:
     peer: str
     theirs: str
     agree: Callable[[Path], bool]
+    shares_with: str = ""  # another case, with the same files and the same run of the peer
 
 
 KINSHIP = "--min {min} --out ours.kin0"
@@ -88,6 +89,10 @@ CASES = {
     "pca": Case(
         20_000, three_populations, "pca a.bed --missing pairwise --out ours",
         "plink2", "--bfile a --pca approx", answers.same_components,
+    ),
+    "pca-approx": Case(
+        20_000, three_populations, "pca a.bed --approx --missing pairwise --out ours",
+        "plink2", "--bfile a --pca approx", answers.same_components, shares_with="pca",
     ),
     # Everybody trains, as always in sgkit.
     "pc-relate": Case(
@@ -137,7 +142,7 @@ def race(name: str, shell: Shell, options: Options) -> tuple[float, float]:
     if not case.agree(shell.folder):
         raise SystemExit(f"{name}: the answers of kinmul and {case.peer} differ")
     print(f"{name}: kinmul {ours:.2f} s ({stages}), {case.peer} {theirs:.2f} s, the same answer", flush=True)
-    for path in shell.folder.glob("ours*" if options.keep else "*"):
+    for path in shell.folder.glob("ours*"):
         path.unlink()
     return ours, theirs
 
@@ -167,8 +172,8 @@ def main(argv: Sequence[str] | None = None) -> None:
     for number in range(options.rounds):
         with service.for_commands(options.kinmul, options.workers) as variables, service.folder() as scratch:
             for name in options.cases:
-                shell = Shell((options.keep or scratch) / f"{name}-{number}", variables)
-                times[name].append(race(name, shell, options))
+                folder = (options.keep or scratch) / f"{CASES[name].shares_with or name}-{number}"
+                times[name].append(race(name, Shell(folder, variables), options))
     print(f"\nSeconds on {CORES} cores: median (worst)")
     for name, rounds in times.items():
         both = list(zip(*rounds, strict=True))
