@@ -7,305 +7,305 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
-| N161 | [Without TLS, whoever takes a stopped node's port hears signed requests](N161-an-impostor-hears-signed-requests.md) | the review |
+| N161 | [Without TLS, whoever takes a stopped node's port hears signed requests](N161-an-impostor-hears-signed-requests.md) | a reviewing model |
 
 ## Settled
 
 | | bug | found by |
 | --- | --- | --- |
-| W1 | [A heading in a `.fam` shifts every ID](W1-heading-in-a-fam.md) | the review |
-| W2 | [Two cohorts divide a list from a pipe between them](W2-list-from-a-pipe.md) | the review |
-| W3 | [An interrupted download leaves the old matrix under the new IDs](W3-interrupted-download.md) | the review |
-| W4 | [`--align` takes a site without ALT for a swapped deletion](W4-site-without-alt.md) | the review |
-| W5 | [One flipped bit in one checker's report gives a wrong table](W5-a-digest-on-one-checkers-word.md) | the review |
-| W6 | [After the other machine stops cleanly, a faulty machine checks itself](W6-the-last-machine-checks-itself.md) | the review |
-| W7 | [`verify` passes wrong FIDs, and a sparse matrix without its entries](W7-verify-passes-wrong-files.md) | the review |
-| W8 | [Five uncommon inputs give a wrong answer](W8-five-rare-misreadings.md) | the review |
-| W9 | [One flipped bit in a coordinator gives a wrong relationship matrix](W9-weights-on-one-coordinators-word.md) | the review |
-| W10 | [A stranger's shared cohort stands in for a file, and forges rows](W10-hostile-shared-cohort.md) | the review |
-| W11 | [A key returns the table of a cohort that has been replaced](W11-a-key-returns-a-replaced-cohorts-table.md) | the review |
-| W12 | [`align=True` multiplies different variants if a DataArray has positions](W12-align-without-alleles.md) | the review |
-| W13 | [A second `kinmul grm` in another format leaves the first matrix under the new IDs](W13-second-format.md) | the review |
-| W14 | [The example's Snakefile keeps old sample IDs](W14-snakefile-keeps-old-ids.md) | the review |
-| W15 | [Zarr folders, DataFrames and `.psam` files are misread in silence](W15-zarr-and-frames.md) | the review |
-| L0 | [The replicated store loses objects after two faults](L0-the-replicated-store-loses-objects.md) | the review |
-| L1 | [Both standbys erase themselves](L1-standbys-erase-themselves.md) | the review |
-| L2 | [Backups of an operator's PostgreSQL exit 0 and cannot be restored](L2-backups-of-an-operators-postgresql.md) | the review |
-| L3 | [A table that is archived as the only store's disk fills is later erased](L3-confirmed-without-a-folder.md) | the review |
-| L4 | [One flipped bit in `names.sqlite` makes the erasure destroy readable objects](L4-one-bit-in-the-names.md) | the review |
-| L5 | [A rehearsed restore into the live bucket deletes the live cluster's cohort](L5-a-restore-into-a-live-bucket.md) | the review |
-| L6 | [After a restore, surviving workers vouch for objects that the new store never got](L6-survivors-vouch-from-memory.md) | the review |
-| L7 | [A restore at once deletes the tables whose expiry has passed](L7-a-restore-deletes-expired-tables.md) | the review |
-| L8 | [`--out` and `--unrelated` replace genotype files](L8-out-replaces-genotypes.md) | the review |
-| L9 | [A bit that flips before the store loses a cohort or tile](L9-a-bit-that-flips-before-the-store-loses-a-cohort-or-tile.md) | the review |
-| L10 | [A node that was briefly on an old disk causes lasting loss](L10-a-node-that-was-briefly-on-an-old-disk-causes-lasting-loss.md) | the review |
-| L11 | [The only ledger or store answers from an old or a new disk](L11-the-only-ledger-or-store-answers-from-an-old-or-a-new-disk.md) | the review |
-| L12 | [A stale standby is promoted after two ledger disks are lost](L12-a-stale-standby-is-promoted-after-two-ledger-disks-are-lost.md) | the review |
-| L13 | [Two primaries take one timeline number](L13-two-primaries-take-one-timeline.md) | the review |
-| L14 | [A power cut while a standby copies leaves a torn copy, which is trusted](L14-a-torn-copy-is-trusted.md) | the review |
-| L15 | [A filtered cohort that was stored under a name is deleted with its parent](L15-a-named-cohort-goes-with-its-parent.md) | the review |
-| L16 | [A PostgreSQL that defaults to REPEATABLE READ loses a done job's table](L16-repeatable-read.md) | the review |
-| L17 | [The erasure makes damage to a volume's index final](L17-a-damaged-index-made-final.md) | the review |
-| N1 | [With very unequal store disks, some objects get only two copies](N1-unequal-disks-get-two-copies.md) | a tester |
-| N2 | [Deleted genotypes stay in blocks that Ceph's index has taken](N2-deleted-genotypes-stay-in-cephs-index-files.md) | a tester |
-| N3 | [A gateway that was frozen for two minutes leaves objects in no listing](N3-a-frozen-gateway-leaves-unlisted-objects.md) | a tester |
-| N4 | [A restore that stops at damage leaves genotypes that nobody can erase](N4-failed-restore-leaves-genotypes.md) | a tester |
-| N5 | [An abandoned upload takes its name from a newer cohort](N5-an-abandoned-upload-takes-a-name.md) | a tester |
-| N6 | [Counted alleles without the other alleles are thrown away](N6-counted-alleles-are-dropped.md) | a tester |
-| N7 | [`--keep` with FIDs keeps strangers from a cohort that has no FIDs](N7-keep-ignores-families-for-a-vcf.md) | a tester |
-| N8 | [Four more labelled inputs are misread](N8-four-frames-are-misread.md) | a tester |
-| N9 | [Reads of an object whose three copies are rotten block a gateway](N9-a-rotten-object-blocks-gateways.md) | the review |
-| N10 | [A dead store node held requests up for over 10 s](N10-a-dead-store-node-holds-requests-too-long.md) | the review |
-| N11 | [Three uncommon inputs are not refused](N11-three-files-are-not-refused.md) | a tester |
-| N12 | [One store node's hung disk stops the replicated store](N12-a-store-nodes-hung-disk-stops-the-store.md) | a tester |
-| N13 | [A ledger deletes cohorts in the bucket of its copy's copy](N13-original-collects-in-its-grandchilds-bucket.md) | a tester |
-| N14 | [A ledger on its copy's bucket confirms cohorts and tables there](N14-stray-ledger-confirms-data.md) | a tester |
-| N15 | [After a restore, a surviving coordinator calls a table archived from memory](N15-archiver-vouches-from-memory.md) | a tester |
-| N16 | [One flipped bit in a volume makes the node replace a sound index](N16-a-rotted-header-costs-other-objects.md) | a tester |
-| N17 | [Callers without a key can take the store machine's memory](N17-anonymous-connections-are-unbounded.md) | a tester |
-| N18 | [One user's idle connections take all of a coordinator's descriptors](N18-one-users-connections-take-all-descriptors.md) | a tester |
-| N19 | [Without TLS, whoever takes a stopped node's port hears secrets](N19-an-impostor-at-a-stopped-nodes-port.md) | the review |
-| N20 | [A site without ALT is paired with a deletion on the other strand](N20-a-deletion-on-the-other-strand.md) | a tester |
-| N21 | [An ID with a space is cut for the other cohort](N21-a-spaced-id-is-cut-for-the-other-cohort.md) | a tester |
-| N22 | [`verify` passes a cut list, and a matrix without its IDs](N22-verify-passes-a-cut-list.md) | a tester |
-| N23 | [No note although most of a `--keep` list is not found](N23-no-note-for-samples-not-found.md) | a tester |
-| N24 | [Values that the parser cuts, and a stale `.pvar`](N24-values-that-the-parser-cuts.md) | the review |
-| N30 | [A restore that the database refuses has already claimed the bucket](N30-refused-restore-keeps-the-bucket.md) | the review |
-| N31 | [A PostgreSQL that hides warnings has an unreplicated commit confirmed](N31-hidden-warning-confirms-an-unreplicated-commit.md) | the review |
-| N35 | [A diverged standby stays with a former candidate, and never votes](N35-a-diverged-standby-never-votes.md) | a tester |
-| N40 | [The erasure destroys the objects that an earlier state of `names.sqlite` lacks](N40-the-names-go-back.md) | the review |
-| N41 | [Rows that vanish from `names.sqlite` while its count stays are not missed](N41-rows-that-vanish-alone.md) | the review |
-| N45 | [After an upgrade or a restore, the first machine to start checks itself](N45-the-first-machine-after-an-upgrade-checks-itself.md) | a tester |
-| N46 | [One flipped bit in a coordinator gives a filtered cohort with another person's genotypes](N46-a-coordinator-changes-what-a-filter-chose.md) | a tester |
-| N47 | [The client raises a raw error against an earlier service](N47-a-raw-error-against-an-earlier-service.md) | a tester |
-| N48 | [On two machines, a maker whose vouchers are always bad is retried without end](N48-bad-vouchers-on-two-machines.md) | a tester |
-| N49 | [On two machines, a checker that spoils every report keeps a textbook job busy for ever](N49-a-textbook-job-with-a-lying-checker.md) | a tester |
-| N50 | [Making a lost node's copies again fills the other disks until their OSDs abort](N50-refilling-fills-the-other-disks.md) | a tester |
-| N51 | [An upgrade forgets a machine that joined, if other workers are listed](N51-a-joined-machine-is-forgotten-in-an-upgrade.md) | a tester |
-| N52 | [A DataFrame with rows of (marker, allele) is taken the wrong way round](N52-a-level-of-markers.md) | a tester |
-| N53 | [One unfound object stops the replicated store's erasure](N53-an-unfound-object-stops-the-erasure.md) | a tester |
-| N54 | [After a restore, a worker that missed the change archives into the former store](N54-a-worker-archives-into-the-former-store.md) | a tester |
-| N55 | [A refused restore has already upgraded the ledger](N55-a-refused-restore-migrates.md) | a tester |
-| N56 | [`doctor` finds nothing while every worker is incompatible](N56-doctor-misses-incompatible-workers.md) | a tester |
-| N57 | [A request that waited at a paused coordinator undoes later changes](N57-a-request-given-up-undoes-later-ones.md) | a tester |
-| N58 | [One unreadable file in a backup stops `restore --despite-damage` and `backup --verify`](N58-an-unreadable-file-stops-a-restore.md) | a tester |
-| N59 | [A coordinator that was paused while it collected deletes restored cohorts](N59-a-paused-collector-deletes-what-was-restored.md) | a tester |
-| N60 | [With a slow store no table is ever archived](N60-a-slow-store-archives-no-table.md) | a tester |
-| N61 | [A backup is thrown away if the ledger is away as the copying ends](N61-a-backup-is-undone-by-a-short-outage.md) | a tester |
-| N62 | [The refusal for an old disk names users' cohorts to anybody](N62-a-refusal-names-others-cohorts.md) | a tester |
-| N63 | [A ledger that restarts while the store is away stops the service](N63-a-restarted-ledger-waits-for-an-absent-store.md) | a tester |
-| N64 | [A ledger's right disk is overwritten by a primary that went back](N64-the-right-disk-is-overwritten-by-an-old-primary.md) | a tester |
-| N65 | [A replaced primary may take the lock again without an election](N65-a-replaced-primary-may-take-the-lock-again.md) | a tester |
-| N66 | [A standby that cannot follow the primary says that it is ready](N66-a-standby-that-cannot-follow-says-ready.md) | a tester |
-| N67 | [Replacing a token is refused if its answer is lost twice](N67-a-token-whose-answer-is-lost-twice.md) | a tester |
-| N68 | [A primary with a very slow disk, or that takes no new connections, is never replaced](N68-a-primary-with-a-slow-disk-or-no-new-connections-stays.md) | a tester |
-| N69 | [`kinmul accept-loss` stops halfway after two emptied ledger disks](N69-accept-loss-stops-halfway.md) | a tester |
-| N70 | [One machine with a slow link stops jobs](N70-a-slow-link-stops-jobs.md) | a tester |
-| N71 | [On two machines a passing miscount blocks an upload, and a sick machine slows each chunk](N71-a-passing-miscount-is-remembered.md) | a tester |
-| N72 | [Small jobs do not catch a worker that damages all that it receives](N72-small-jobs-miss-a-worker-that-mishears.md) | a tester |
-| N73 | [Errors of recruits from two sick machines fail a sound job](N73-recruits-errors-fail-a-sound-job.md) | a tester |
-| N75 | [Twenty running jobs make an upgrade forget every machine](N75-running-jobs-push-out-the-known-machines.md) | a tester |
-| N76 | [One user's queued job stops everybody's jobs](N76-one-queued-job-stops-all-others.md) | a tester |
-| N77 | [Archived tiles stay on a holder that was briefly silent](N77-archived-tiles-stay-on-a-silent-holder.md) | a tester |
-| N78 | [A table is called lost after a passing fault of an operator's S3](N78-a-tile-out-of-reach-is-called-lost.md) | a tester |
-| N80 | [An upload's headers escape the quota](N80-an-uploads-headers-escape-the-quota.md) | the review |
-| N85 | [Two different files are taken for one](N85-two-files-taken-for-one.md) | a tester |
-| N86 | [Rows with markers' names in one level are taken for samples](N86-marker-names-in-one-level.md) | a tester |
-| N87 | [IDs in a `.fam` are cut at Unicode spaces](N87-ids-cut-at-unicode-spaces.md) | a tester |
-| N88 | [The R example gives a cut table its final name](N88-the-r-example-names-a-cut-table.md) | a tester |
-| N89 | [A marker's copy counts twice unless it is written the same way](N89-a-copy-of-a-marker-counts-twice.md) | a tester |
-| N90 | [Small faults of the client and the readers](N90-small-faults-of-the-client.md) | a tester |
-| N91 | [After a spell of reset connections, sound workers stay down](N91-a-reset-connection-keeps-a-worker-down.md) | a tester |
-| N92 | [A DataArray's markers are recognised and then thrown away](N92-a-data-arrays-markers-are-thrown-away.md) | a tester |
-| N93 | [A ledger that has no mark yet is not used until the store answers](N93-a-ledger-without-a-mark-waits-for-the-store.md) | a tester |
-| N94 | [A DataArray's marker names are dropped under some coordinates](N94-marker-names-under-other-coordinates.md) | a tester |
-| N95 | [Where tables expire, one large waiting job holds back everybody's jobs](N95-a-waiting-job-holds-back-the-others.md) | a tester |
-| N96 | [A right ledger disk is overwritten once an old ledger has answered a change](N96-a-right-ledger-disk-is-overwritten.md) | a tester |
-| N97 | [A paused collector deletes restored cohorts if its former ledger still runs](N97-a-paused-collector-with-its-former-ledger.md) | a tester |
-| N98 | [A restore loads rows that changed after they were tested](N98-a-restore-loads-changed-rows.md) | a tester |
-| N99 | [A ledger primary whose syncs take nearly 2 s stops writes, and stays](N99-a-primary-with-slow-syncs-stays.md) | a tester |
-| N100 | [A backup dumps a primary that was replaced long before](N100-a-backup-dumps-a-replaced-primary.md) | a tester |
-| N101 | [The only store erases nameless bytes on the word of an old ledger](N101-nameless-bytes-are-erased-on-an-old-ledgers-word.md) | a tester |
-| N102 | [An old or a new ledger answers while the store is out of reach](N102-an-old-ledger-answers-while-the-store-is-out-of-reach.md) | a tester |
-| N103 | [A job fails for good because the store was on an old disk for a while](N103-a-job-fails-for-an-old-stores-missing-input.md) | a tester |
-| N104 | [A renamed snapshot is taken for another latest one](N104-a-renamed-snapshot-is-taken-for-the-latest.md) | a tester |
-| N105 | [A restore fails at its very end if the ledger is away for a moment](N105-a-restore-fails-at-its-very-end.md) | a tester |
-| N106 | [A restore revives tokens and shares that a later snapshot knows to be withdrawn](N106-a-restore-revives-access-that-a-later-snapshot-withdrew.md) | the review |
-| N107 | [A rotten tile passes for its recomputed copy](N107-a-rotten-tile-passes-for-its-recomputed-copy.md) | a tester |
-| N108 | [Tiles that are stored during a slow mark are not looked for again](N108-tiles-stored-during-a-slow-mark.md) | a tester |
-| N109 | [After `accept-loss`, new jobs reuse the tables that were given up](N109-new-jobs-reuse-tables-that-were-given-up.md) | a tester |
-| N110 | [After a whole restore, `doctor` says to delete a sound cohort](N110-a-rescued-cohort-is-called-damaged.md) | a tester |
-| N111 | [`backup --verify` passes over what only earlier snapshots need](N111-verify-passes-over-earlier-snapshots.md) | a tester |
-| N112 | [One change on an old ledger silences the coordinator that remembers](N112-a-change-on-an-old-ledger-silences-a-coordinator.md) | a tester |
-| N113 | [A restore misses an erased user's shares, and revocations on another branch](N113-a-restore-misses-withdrawals-on-another-branch.md) | a tester |
-| N120 | [The owner of a lost claim can release the winner's tiles](N120-a-lost-claim-releases-the-winners-tiles.md) | a tester |
-| N121 | [A job with most of its workers cut off takes over an hour](N121-most-workers-cut-off-take-over-an-hour.md) | a tester |
-| N122 | [Hung workers are tried again by every stripe, a few at a time](N122-hung-workers-are-tried-again-by-every-stripe.md) | a tester |
-| N123 | [A source that says for ever that a piece is coming stalls a job](N123-a-source-that-says-coming-for-ever.md) | a tester |
-| N124 | [A list of pairs from before W8 is reused, and cannot be repaired](N124-a-list-of-pairs-from-before-w8.md) | a tester |
-| N125 | [On one machine, one worker's errors can fail a sound job](N125-one-workers-errors-fail-a-job-on-one-machine.md) | the review |
-| N126 | [Nodes that were killed and then taken away are waited for](N126-nodes-that-were-killed-and-removed-are-waited-for.md) | a tester |
-| N127 | [Five clean exits of its raylet end a worker's node](N127-five-clean-exits-of-the-raylet-end-a-node.md) | a tester |
-| N128 | [An owner that reaches only one machine keeps its job](N128-an-owner-that-reaches-one-machine-keeps-its-job.md) | a tester |
-| N129 | [`kinmul up` forgets a Ray node that is only down](N129-up-forgets-a-ray-node-that-is-only-down.md) | a tester |
-| N130 | [A list of pairs that is made during an upgrade is reused](N130-a-list-of-pairs-made-during-an-upgrade.md) | a tester |
-| N131 | [On loopback, a Ray node is forgotten when its workers move to another](N131-moved-workers-make-a-ray-node-forgotten.md) | a tester |
-| N140 | [A late share reaches a new group, and a late release lifts a newer quarantine](N140-a-late-share-reaches-a-new-group.md) | a tester |
-| N141 | [The scrub calls a cohort damaged after a passing fault of the store](N141-the-scrub-calls-an-unread-cohort-damaged.md) | a tester |
-| N142 | [Counts that were given up cut a worker off from its jobs](N142-abandoned-counts-cut-a-worker-off.md) | a tester |
-| N143 | [The archive and downloads never yield to uploads](N143-the-archive-never-yields-to-uploads.md) | a tester |
-| N144 | [Archived tiles stay on their holders if the coordinator that archived them dies](N144-releases-die-with-their-coordinator.md) | the review |
-| N145 | [A late copy of a refused submission starts the job](N145-a-refused-submission-starts-a-job.md) | a tester |
-| N146 | [A large job never ends if the ledger was away as it ran](N146-a-large-job-never-ends-after-an-outage.md) | a tester |
-| N147 | [Large jobs take all of a coordinator's places](N147-large-jobs-take-all-of-a-coordinators-places.md) | a tester |
-| N148 | [Deleted cohorts that jobs keep escape the quota and the store's room](N148-deleted-cohorts-that-jobs-keep-escape-the-quota.md) | a tester |
-| N149 | [A job with a minimum fails because another user's data fill the store](N149-a-sparse-answer-fails-for-others-data.md) | a tester |
-| N150 | [A repair takes a damaged cohort although a sound one is there](N150-a-repair-takes-a-damaged-cohort.md) | a tester |
-| N151 | [An empty note of a crash keeps a coordinator from starting](N151-an-empty-crash-note-stops-a-coordinator.md) | a tester |
-| N152 | [A group with very many shares cannot be deleted](N152-a-groups-shares-end-in-one-call.md) | a tester |
-| N153 | [Catching up after an outage takes a job's stripes back](N153-catching-up-takes-stripes-back.md) | a tester |
-| N154 | [Room is held back for as long as an earlier job runs](N154-room-is-held-back-behind-a-long-job.md) | a tester |
-| N155 | [Of two jobs with a minimum that outgrow the store together, one fails](N155-a-second-sparse-job-fails-for-room.md) | a tester |
-| N160 | [Under `up --ray`, Ray's users can read a coordinator's secrets](N160-rays-users-reach-a-coordinator.md) | the review |
-| N162 | [Callers without a key can use up the ledger's connections](N162-other-programs-ports-are-unbounded.md) | the review |
-| N163 | [A stranger's relay that is bound to an interface gets the token](N163-a-relay-bound-to-an-interface.md) | a tester |
-| N164 | [The single store never ends a silent connection](N164-the-single-store-keeps-silent-connections.md) | a tester |
-| N165 | [An OSD could move to a port that the firewall does not open](N165-an-osd-could-move-to-a-closed-port.md) | a tester |
-| N166 | [A client behind a NAT on the coordinator's machine is told a wrong cause](N166-a-relayed-client-is-told-a-wrong-cause.md) | a tester |
-| N167 | [Three slips in the fix of N19](N167-three-slips-in-the-fix-of-n19.md) | a tester |
-| N170 | [Three sound inputs end in an error](N170-three-raw-errors.md) | a tester |
-| N171 | [After a full disk, the single store calls confirmed objects lost](N171-a-full-disk-tears-an-index.md) | a tester |
-| N172 | [A DataArray's alleles are ignored](N172-a-data-arrays-alleles-are-ignored.md) | a tester |
-| N173 | [A DataFrame's chromosomes are ignored](N173-a-data-frames-chromosomes-are-ignored.md) | a tester |
-| N174 | [Calls that are true or false turn 1/1 into 0/1](N174-boolean-calls-in-vcf-zarr.md) | a tester |
-| N175 | [A refused `kinmul share` has shared the cohort](N175-a-refused-share-has-shared.md) | a tester |
-| N176 | [Chromosome 23 is X in every species](N176-chromosome-23-of-other-species.md) | a tester |
-| N177 | [People who are indexed by their site too are taken for markers](N177-people-by-site-are-taken-for-markers.md) | a tester |
-| N178 | [A result's cutoff is taken on the service's word](N178-a-cutoff-on-the-services-word.md) | a tester |
-| N179 | [`table.above` is held against no hash](N179-above-has-no-hash.md) | a tester |
-| N180 | [Four raw errors, and a guessed scale of dosages](N180-four-raw-errors-and-a-guessed-scale.md) | a tester |
-| N181 | [A tile whose three copies have rotted stops every backup](N181-a-rotten-tile-stops-backups.md) | a tester |
-| N182 | [A stale Zarr index, unread column names, and plink2's plain matrix](N182-three-leads-about-files.md) | a tester |
-| N190 | [`accept-loss` gives up a loss that it does not name](N190-accept-loss-gives-up-a-loss-that-it-does-not-name.md) | a tester |
-| N191 | [A backup fails at once during a failover, and gives untrue advice about a silent object](N191-a-backup-fails-at-once-during-a-failover.md) | a tester |
-| N192 | [`accept-loss` chooses an old ledger disk while a right one is in place](N192-accept-loss-chooses-an-old-ledger-disk-beside-a-right-one.md) | a tester |
-| N193 | [`init` with another `--out` overwrites a live cluster's pool file and authority](N193-init-overwrites-the-pools-file.md) | a tester |
-| N194 | [A restore of the newest snapshot ends newer tokens and shares](N194-an-abandoned-branch-overrules-later-grants.md) | a tester |
-| N195 | [A burst of TLS connections is taken for strangers](N195-a-burst-of-tls-connections-is-taken-for-strangers.md) | a tester |
-| N196 | [The single store's node exits if it is started with no free byte](N196-the-single-store-exits-on-a-full-disk.md) | a tester |
-| N197 | [A table that has lost many tiles needs one failed download for every twenty or so](N197-a-lost-table-needs-many-downloads.md) | a tester |
-| N200 | [The refused tiles of a job that waits for room stay on the workers](N200-a-waiting-jobs-refused-tiles-fill-the-workers.md) | the review |
-| N201 | [A stale report that a product is coming discards it](N201-a-stale-coming-discards-a-product.md) | a tester |
-| N202 | [During an upload, one slow holder takes all of the readers' archive streams](N202-one-slow-holder-takes-the-readers-streams.md) | a tester |
-| N203 | [In a nearly full store, a job with a minimum can fail if its first tiles mislead](N203-misleading-first-tiles-fail-a-sparse-job.md) | the review |
-| N204 | [Where tables last over an hour, later jobs can keep a large one from its room without end](N204-a-large-job-is-passed-for-room-without-end.md) | a tester |
-| N205 | [Researchers who run one job after another pass a large one many times over](N205-researchers-pass-a-large-job-without-limit.md) | a tester |
-| N210 | [A wrong URL that serves a web page is retried for 75 seconds](N210-a-wrong-url-is-retried.md) | the review |
-| N211 | [Chromosome 23 of other species is still X in three places](N211-chromosome-23-is-still-x.md) | a tester |
-| N212 | [A stored cohort forgets its species](N212-a-stored-cohort-forgets-its-species.md) | a tester |
-| N213 | [A refused command leaves its uploads in the quota](N213-a-refused-command-leaves-its-uploads.md) | a tester |
-| N214 | [Sample IDs and the page's pairs rest on one coordinator's word](N214-labels-on-one-coordinators-word.md) | a tester |
-| N215 | [A cohort that is deleted while it is shared can be passed on for ever](N215-a-deleted-cohort-is-passed-on.md) | a tester |
-| N216 | [An array that says which allele it counts is not believed](N216-an-array-counts-another-allele.md) | a tester |
-| N217 | [`--align` takes a counted reference base for a deletion](N217-a-reference-base-is-taken-for-a-deletion.md) | a tester |
-| N218 | [A second `--keep` or `--extract` replaces the first](N218-a-repeated-list-replaces-the-first.md) | a tester |
-| N219 | [The R example spoils sample IDs](N219-the-r-example-spoils-ids.md) | a tester |
-| N220 | [Three more files of other species are refused or misread](N220-more-files-of-other-species.md) | a tester |
-| N221 | [A proxy whose path has `/v1/` does not work, and a web server ends a failover](N221-proxies-paths-and-web-servers.md) | a tester |
-| N230 | [A worker that is renamed leaves its quarantine behind](N230-a-renamed-worker-leaves-its-quarantine.md) | a tester |
-| N231 | [After a reset connection, the driver starts no worker for five minutes](N231-a-reset-connection-stops-the-driver.md) | a tester |
-| N232 | [The independent checker took some failures for "not tried"](N232-the-checker-excuses-too-much.md) | a tester |
-| N233 | [An upload that comes and goes makes one of two growing answers fail](N233-an-upload-makes-a-growing-answer-fail.md) | a tester |
-| N235 | [A quoted X counts as an autosome](N235-a-quoted-x-counts-as-an-autosome.md) | a tester |
-| N236 | [A Zarr array that has lost its metadata is passed over](N236-a-zarr-array-without-its-metadata.md) | a tester |
-| N237 | [A tuple of rows selects something else than in numpy](N237-a-tuple-of-rows.md) | a tester |
-| N238 | [A dosage without a digit is read as 0](N238-a-dosage-without-a-digit.md) | a tester |
-| N239 | [After `up --ray`, a folder never starts without that Ray again](N239-up-never-gets-its-head-back.md) | a tester |
-| N240 | [A cut chunk of VCF Zarr is read as other calls](N240-a-cut-zarr-chunk.md) | a tester |
-| N241 | [A position is read in part](N241-positions-are-read-in-part.md) | a tester |
-| N242 | [A full temporary disk hides htslib's complaints](N242-a-full-disk-hides-damage.md) | a tester |
-| N243 | [With stderr closed, remarks end up among the data](N243-a-closed-stderr.md) | a tester |
-| N244 | [A `.pvar` that has lost an ALT gives wrong calls](N244-a-pvar-that-has-lost-an-alt.md) | a tester |
-| N245 | [`--align` takes a reference base for a deletion that a `.bim` lists the other way round](N245-a-deletion-that-a-bim-lists-the-other-way.md) | a tester |
-| N246 | [Dosages on another species' numbered X are read as diploid](N246-dosages-on-a-numbered-x.md) | a tester |
-| N247 | [An array with `REF`, `ALT` and `counted` is refused](N247-an-array-that-counts-alt-is-refused.md) | a tester |
-| N248 | [An address that once answered 404 stays written off](N248-an-address-stays-written-off.md) | a tester |
-| N249 | [A square table is transposed on one coordinator's word](N249-a-square-table-is-transposed.md) | a tester |
-| N260 | [A right ledger disk is overwritten if its last changes were confirmed without the store](N260-a-disk-with-changes-made-without-the-store-is-overwritten.md) | a tester |
-| N261 | [`kinmul archive` succeeds while the ledger or the store is on an old disk](N261-archive-succeeds-on-an-old-disk.md) | the review |
-| N262 | [A new store is called full after a restore, since the former one was](N262-a-restored-store-is-called-full.md) | the review |
-| N263 | [A waiting job's lost tiles keep the store "full" for ever](N263-lost-tiles-keep-the-store-full.md) | a tester |
-| N264 | [Another branch's erasure ends shares that were given later](N264-another-branchs-erasure-ends-later-shares.md) | a tester |
-| N265 | [A dead store node's copies are never made again once others were taken out](N265-no-repair-after-nodes-were-taken-out.md) | a tester |
-| N266 | [`restore --despite-damage` does not record the cohorts that it knows to be damaged](N266-a-restore-does-not-record-damaged-cohorts.md) | a tester |
-| N280 | [A negative period would delete tables at once](N280-a-negative-period-deletes-at-once.md) | a tester |
+| W1 | [A heading in a `.fam` shifts every ID](W1-heading-in-a-fam.md) | a reviewing model |
+| W2 | [Two cohorts divide a list from a pipe between them](W2-list-from-a-pipe.md) | a reviewing model |
+| W3 | [An interrupted download leaves the old matrix under the new IDs](W3-interrupted-download.md) | a reviewing model |
+| W4 | [`--align` takes a site without ALT for a swapped deletion](W4-site-without-alt.md) | a reviewing model |
+| W5 | [One flipped bit in one checker's report gives a wrong table](W5-a-digest-on-one-checkers-word.md) | a reviewing model |
+| W6 | [After the other machine stops cleanly, a faulty machine checks itself](W6-the-last-machine-checks-itself.md) | a reviewing model |
+| W7 | [`verify` passes wrong FIDs, and a sparse matrix without its entries](W7-verify-passes-wrong-files.md) | a reviewing model |
+| W8 | [Five uncommon inputs give a wrong answer](W8-five-rare-misreadings.md) | a reviewing model |
+| W9 | [One flipped bit in a coordinator gives a wrong relationship matrix](W9-weights-on-one-coordinators-word.md) | a reviewing model |
+| W10 | [A stranger's shared cohort stands in for a file, and forges rows](W10-hostile-shared-cohort.md) | a reviewing model |
+| W11 | [A key returns the table of a cohort that has been replaced](W11-a-key-returns-a-replaced-cohorts-table.md) | a reviewing model |
+| W12 | [`align=True` multiplies different variants if a DataArray has positions](W12-align-without-alleles.md) | a reviewing model |
+| W13 | [A second `kinmul grm` in another format leaves the first matrix under the new IDs](W13-second-format.md) | a reviewing model |
+| W14 | [The example's Snakefile keeps old sample IDs](W14-snakefile-keeps-old-ids.md) | a reviewing model |
+| W15 | [Zarr folders, DataFrames and `.psam` files are misread in silence](W15-zarr-and-frames.md) | a reviewing model |
+| L0 | [The replicated store loses objects after two faults](L0-the-replicated-store-loses-objects.md) | a reviewing model |
+| L1 | [Both standbys erase themselves](L1-standbys-erase-themselves.md) | a reviewing model |
+| L2 | [Backups of an operator's PostgreSQL exit 0 and cannot be restored](L2-backups-of-an-operators-postgresql.md) | a reviewing model |
+| L3 | [A table that is archived as the only store's disk fills is later erased](L3-confirmed-without-a-folder.md) | a reviewing model |
+| L4 | [One flipped bit in `names.sqlite` makes the erasure destroy readable objects](L4-one-bit-in-the-names.md) | a reviewing model |
+| L5 | [A rehearsed restore into the live bucket deletes the live cluster's cohort](L5-a-restore-into-a-live-bucket.md) | a reviewing model |
+| L6 | [After a restore, surviving workers vouch for objects that the new store never got](L6-survivors-vouch-from-memory.md) | a reviewing model |
+| L7 | [A restore at once deletes the tables whose expiry has passed](L7-a-restore-deletes-expired-tables.md) | a reviewing model |
+| L8 | [`--out` and `--unrelated` replace genotype files](L8-out-replaces-genotypes.md) | a reviewing model |
+| L9 | [A bit that flips before the store loses a cohort or tile](L9-a-bit-that-flips-before-the-store-loses-a-cohort-or-tile.md) | a reviewing model |
+| L10 | [A node that was briefly on an old disk causes lasting loss](L10-a-node-that-was-briefly-on-an-old-disk-causes-lasting-loss.md) | a reviewing model |
+| L11 | [The only ledger or store answers from an old or a new disk](L11-the-only-ledger-or-store-answers-from-an-old-or-a-new-disk.md) | a reviewing model |
+| L12 | [A stale standby is promoted after two ledger disks are lost](L12-a-stale-standby-is-promoted-after-two-ledger-disks-are-lost.md) | a reviewing model |
+| L13 | [Two primaries take one timeline number](L13-two-primaries-take-one-timeline.md) | a reviewing model |
+| L14 | [A power cut while a standby copies leaves a torn copy, which is trusted](L14-a-torn-copy-is-trusted.md) | a reviewing model |
+| L15 | [A filtered cohort that was stored under a name is deleted with its parent](L15-a-named-cohort-goes-with-its-parent.md) | a reviewing model |
+| L16 | [A PostgreSQL that defaults to REPEATABLE READ loses a done job's table](L16-repeatable-read.md) | a reviewing model |
+| L17 | [The erasure makes damage to a volume's index final](L17-a-damaged-index-made-final.md) | a reviewing model |
+| N1 | [With very unequal store disks, some objects get only two copies](N1-unequal-disks-get-two-copies.md) | a testing model |
+| N2 | [Deleted genotypes stay in blocks that Ceph's index has taken](N2-deleted-genotypes-stay-in-cephs-index-files.md) | a testing model |
+| N3 | [A gateway that was frozen for two minutes leaves objects in no listing](N3-a-frozen-gateway-leaves-unlisted-objects.md) | a testing model |
+| N4 | [A restore that stops at damage leaves genotypes that nobody can erase](N4-failed-restore-leaves-genotypes.md) | a testing model |
+| N5 | [An abandoned upload takes its name from a newer cohort](N5-an-abandoned-upload-takes-a-name.md) | a testing model |
+| N6 | [Counted alleles without the other alleles are thrown away](N6-counted-alleles-are-dropped.md) | a testing model |
+| N7 | [`--keep` with FIDs keeps strangers from a cohort that has no FIDs](N7-keep-ignores-families-for-a-vcf.md) | a testing model |
+| N8 | [Four more labelled inputs are misread](N8-four-frames-are-misread.md) | a testing model |
+| N9 | [Reads of an object whose three copies are rotten block a gateway](N9-a-rotten-object-blocks-gateways.md) | a reviewing model |
+| N10 | [A dead store node held requests up for over 10 s](N10-a-dead-store-node-holds-requests-too-long.md) | a reviewing model |
+| N11 | [Three uncommon inputs are not refused](N11-three-files-are-not-refused.md) | a testing model |
+| N12 | [One store node's hung disk stops the replicated store](N12-a-store-nodes-hung-disk-stops-the-store.md) | a testing model |
+| N13 | [A ledger deletes cohorts in the bucket of its copy's copy](N13-original-collects-in-its-grandchilds-bucket.md) | a testing model |
+| N14 | [A ledger on its copy's bucket confirms cohorts and tables there](N14-stray-ledger-confirms-data.md) | a testing model |
+| N15 | [After a restore, a surviving coordinator calls a table archived from memory](N15-archiver-vouches-from-memory.md) | a testing model |
+| N16 | [One flipped bit in a volume makes the node replace a sound index](N16-a-rotted-header-costs-other-objects.md) | a testing model |
+| N17 | [Callers without a key can take the store machine's memory](N17-anonymous-connections-are-unbounded.md) | a testing model |
+| N18 | [One user's idle connections take all of a coordinator's descriptors](N18-one-users-connections-take-all-descriptors.md) | a testing model |
+| N19 | [Without TLS, whoever takes a stopped node's port hears secrets](N19-an-impostor-at-a-stopped-nodes-port.md) | a reviewing model |
+| N20 | [A site without ALT is paired with a deletion on the other strand](N20-a-deletion-on-the-other-strand.md) | a testing model |
+| N21 | [An ID with a space is cut for the other cohort](N21-a-spaced-id-is-cut-for-the-other-cohort.md) | a testing model |
+| N22 | [`verify` passes a cut list, and a matrix without its IDs](N22-verify-passes-a-cut-list.md) | a testing model |
+| N23 | [No note although most of a `--keep` list is not found](N23-no-note-for-samples-not-found.md) | a testing model |
+| N24 | [Values that the parser cuts, and a stale `.pvar`](N24-values-that-the-parser-cuts.md) | a reviewing model |
+| N30 | [A restore that the database refuses has already claimed the bucket](N30-refused-restore-keeps-the-bucket.md) | a reviewing model |
+| N31 | [A PostgreSQL that hides warnings has an unreplicated commit confirmed](N31-hidden-warning-confirms-an-unreplicated-commit.md) | a reviewing model |
+| N35 | [A diverged standby stays with a former candidate, and never votes](N35-a-diverged-standby-never-votes.md) | a testing model |
+| N40 | [The erasure destroys the objects that an earlier state of `names.sqlite` lacks](N40-the-names-go-back.md) | a reviewing model |
+| N41 | [Rows that vanish from `names.sqlite` while its count stays are not missed](N41-rows-that-vanish-alone.md) | a reviewing model |
+| N45 | [After an upgrade or a restore, the first machine to start checks itself](N45-the-first-machine-after-an-upgrade-checks-itself.md) | a testing model |
+| N46 | [One flipped bit in a coordinator gives a filtered cohort with another person's genotypes](N46-a-coordinator-changes-what-a-filter-chose.md) | a testing model |
+| N47 | [The client raises a raw error against an earlier service](N47-a-raw-error-against-an-earlier-service.md) | a testing model |
+| N48 | [On two machines, a maker whose vouchers are always bad is retried without end](N48-bad-vouchers-on-two-machines.md) | a testing model |
+| N49 | [On two machines, a checker that spoils every report keeps a textbook job busy for ever](N49-a-textbook-job-with-a-lying-checker.md) | a testing model |
+| N50 | [Making a lost node's copies again fills the other disks until their OSDs abort](N50-refilling-fills-the-other-disks.md) | a testing model |
+| N51 | [An upgrade forgets a machine that joined, if other workers are listed](N51-a-joined-machine-is-forgotten-in-an-upgrade.md) | a testing model |
+| N52 | [A DataFrame with rows of (marker, allele) is taken the wrong way round](N52-a-level-of-markers.md) | a testing model |
+| N53 | [One unfound object stops the replicated store's erasure](N53-an-unfound-object-stops-the-erasure.md) | a testing model |
+| N54 | [After a restore, a worker that missed the change archives into the former store](N54-a-worker-archives-into-the-former-store.md) | a testing model |
+| N55 | [A refused restore has already upgraded the ledger](N55-a-refused-restore-migrates.md) | a testing model |
+| N56 | [`doctor` finds nothing while every worker is incompatible](N56-doctor-misses-incompatible-workers.md) | a testing model |
+| N57 | [A request that waited at a paused coordinator undoes later changes](N57-a-request-given-up-undoes-later-ones.md) | a testing model |
+| N58 | [One unreadable file in a backup stops `restore --despite-damage` and `backup --verify`](N58-an-unreadable-file-stops-a-restore.md) | a testing model |
+| N59 | [A coordinator that was paused while it collected deletes restored cohorts](N59-a-paused-collector-deletes-what-was-restored.md) | a testing model |
+| N60 | [With a slow store no table is ever archived](N60-a-slow-store-archives-no-table.md) | a testing model |
+| N61 | [A backup is thrown away if the ledger is away as the copying ends](N61-a-backup-is-undone-by-a-short-outage.md) | a testing model |
+| N62 | [The refusal for an old disk names users' cohorts to anybody](N62-a-refusal-names-others-cohorts.md) | a testing model |
+| N63 | [A ledger that restarts while the store is away stops the service](N63-a-restarted-ledger-waits-for-an-absent-store.md) | a testing model |
+| N64 | [A ledger's right disk is overwritten by a primary that went back](N64-the-right-disk-is-overwritten-by-an-old-primary.md) | a testing model |
+| N65 | [A replaced primary may take the lock again without an election](N65-a-replaced-primary-may-take-the-lock-again.md) | a testing model |
+| N66 | [A standby that cannot follow the primary says that it is ready](N66-a-standby-that-cannot-follow-says-ready.md) | a testing model |
+| N67 | [Replacing a token is refused if its answer is lost twice](N67-a-token-whose-answer-is-lost-twice.md) | a testing model |
+| N68 | [A primary with a very slow disk, or that takes no new connections, is never replaced](N68-a-primary-with-a-slow-disk-or-no-new-connections-stays.md) | a testing model |
+| N69 | [`kinmul accept-loss` stops halfway after two emptied ledger disks](N69-accept-loss-stops-halfway.md) | a testing model |
+| N70 | [One machine with a slow link stops jobs](N70-a-slow-link-stops-jobs.md) | a testing model |
+| N71 | [On two machines a passing miscount blocks an upload, and a sick machine slows each chunk](N71-a-passing-miscount-is-remembered.md) | a testing model |
+| N72 | [Small jobs do not catch a worker that damages all that it receives](N72-small-jobs-miss-a-worker-that-mishears.md) | a testing model |
+| N73 | [Errors of recruits from two sick machines fail a sound job](N73-recruits-errors-fail-a-sound-job.md) | a testing model |
+| N75 | [Twenty running jobs make an upgrade forget every machine](N75-running-jobs-push-out-the-known-machines.md) | a testing model |
+| N76 | [One user's queued job stops everybody's jobs](N76-one-queued-job-stops-all-others.md) | a testing model |
+| N77 | [Archived tiles stay on a holder that was briefly silent](N77-archived-tiles-stay-on-a-silent-holder.md) | a testing model |
+| N78 | [A table is called lost after a passing fault of an operator's S3](N78-a-tile-out-of-reach-is-called-lost.md) | a testing model |
+| N80 | [An upload's headers escape the quota](N80-an-uploads-headers-escape-the-quota.md) | a reviewing model |
+| N85 | [Two different files are taken for one](N85-two-files-taken-for-one.md) | a testing model |
+| N86 | [Rows with markers' names in one level are taken for samples](N86-marker-names-in-one-level.md) | a testing model |
+| N87 | [IDs in a `.fam` are cut at Unicode spaces](N87-ids-cut-at-unicode-spaces.md) | a testing model |
+| N88 | [The R example gives a cut table its final name](N88-the-r-example-names-a-cut-table.md) | a testing model |
+| N89 | [A marker's copy counts twice unless it is written the same way](N89-a-copy-of-a-marker-counts-twice.md) | a testing model |
+| N90 | [Small faults of the client and the readers](N90-small-faults-of-the-client.md) | a testing model |
+| N91 | [After a spell of reset connections, sound workers stay down](N91-a-reset-connection-keeps-a-worker-down.md) | a testing model |
+| N92 | [A DataArray's markers are recognised and then thrown away](N92-a-data-arrays-markers-are-thrown-away.md) | a testing model |
+| N93 | [A ledger that has no mark yet is not used until the store answers](N93-a-ledger-without-a-mark-waits-for-the-store.md) | a testing model |
+| N94 | [A DataArray's marker names are dropped under some coordinates](N94-marker-names-under-other-coordinates.md) | a testing model |
+| N95 | [Where tables expire, one large waiting job holds back everybody's jobs](N95-a-waiting-job-holds-back-the-others.md) | a testing model |
+| N96 | [A right ledger disk is overwritten once an old ledger has answered a change](N96-a-right-ledger-disk-is-overwritten.md) | a testing model |
+| N97 | [A paused collector deletes restored cohorts if its former ledger still runs](N97-a-paused-collector-with-its-former-ledger.md) | a testing model |
+| N98 | [A restore loads rows that changed after they were tested](N98-a-restore-loads-changed-rows.md) | a testing model |
+| N99 | [A ledger primary whose syncs take nearly 2 s stops writes, and stays](N99-a-primary-with-slow-syncs-stays.md) | a testing model |
+| N100 | [A backup dumps a primary that was replaced long before](N100-a-backup-dumps-a-replaced-primary.md) | a testing model |
+| N101 | [The only store erases nameless bytes on the word of an old ledger](N101-nameless-bytes-are-erased-on-an-old-ledgers-word.md) | a testing model |
+| N102 | [An old or a new ledger answers while the store is out of reach](N102-an-old-ledger-answers-while-the-store-is-out-of-reach.md) | a testing model |
+| N103 | [A job fails for good because the store was on an old disk for a while](N103-a-job-fails-for-an-old-stores-missing-input.md) | a testing model |
+| N104 | [A renamed snapshot is taken for another latest one](N104-a-renamed-snapshot-is-taken-for-the-latest.md) | a testing model |
+| N105 | [A restore fails at its very end if the ledger is away for a moment](N105-a-restore-fails-at-its-very-end.md) | a testing model |
+| N106 | [A restore revives tokens and shares that a later snapshot knows to be withdrawn](N106-a-restore-revives-access-that-a-later-snapshot-withdrew.md) | a reviewing model |
+| N107 | [A rotten tile passes for its recomputed copy](N107-a-rotten-tile-passes-for-its-recomputed-copy.md) | a testing model |
+| N108 | [Tiles that are stored during a slow mark are not looked for again](N108-tiles-stored-during-a-slow-mark.md) | a testing model |
+| N109 | [After `accept-loss`, new jobs reuse the tables that were given up](N109-new-jobs-reuse-tables-that-were-given-up.md) | a testing model |
+| N110 | [After a whole restore, `doctor` says to delete a sound cohort](N110-a-rescued-cohort-is-called-damaged.md) | a testing model |
+| N111 | [`backup --verify` passes over what only earlier snapshots need](N111-verify-passes-over-earlier-snapshots.md) | a testing model |
+| N112 | [One change on an old ledger silences the coordinator that remembers](N112-a-change-on-an-old-ledger-silences-a-coordinator.md) | a testing model |
+| N113 | [A restore misses an erased user's shares, and revocations on another branch](N113-a-restore-misses-withdrawals-on-another-branch.md) | a testing model |
+| N120 | [The owner of a lost claim can release the winner's tiles](N120-a-lost-claim-releases-the-winners-tiles.md) | a testing model |
+| N121 | [A job with most of its workers cut off takes over an hour](N121-most-workers-cut-off-take-over-an-hour.md) | a testing model |
+| N122 | [Hung workers are tried again by every stripe, a few at a time](N122-hung-workers-are-tried-again-by-every-stripe.md) | a testing model |
+| N123 | [A source that says for ever that a piece is coming stalls a job](N123-a-source-that-says-coming-for-ever.md) | a testing model |
+| N124 | [A list of pairs from before W8 is reused, and cannot be repaired](N124-a-list-of-pairs-from-before-w8.md) | a testing model |
+| N125 | [On one machine, one worker's errors can fail a sound job](N125-one-workers-errors-fail-a-job-on-one-machine.md) | a reviewing model |
+| N126 | [Nodes that were killed and then taken away are waited for](N126-nodes-that-were-killed-and-removed-are-waited-for.md) | a testing model |
+| N127 | [Five clean exits of its raylet end a worker's node](N127-five-clean-exits-of-the-raylet-end-a-node.md) | a testing model |
+| N128 | [An owner that reaches only one machine keeps its job](N128-an-owner-that-reaches-one-machine-keeps-its-job.md) | a testing model |
+| N129 | [`kinmul up` forgets a Ray node that is only down](N129-up-forgets-a-ray-node-that-is-only-down.md) | a testing model |
+| N130 | [A list of pairs that is made during an upgrade is reused](N130-a-list-of-pairs-made-during-an-upgrade.md) | a testing model |
+| N131 | [On loopback, a Ray node is forgotten when its workers move to another](N131-moved-workers-make-a-ray-node-forgotten.md) | a testing model |
+| N140 | [A late share reaches a new group, and a late release lifts a newer quarantine](N140-a-late-share-reaches-a-new-group.md) | a testing model |
+| N141 | [The scrub calls a cohort damaged after a passing fault of the store](N141-the-scrub-calls-an-unread-cohort-damaged.md) | a testing model |
+| N142 | [Counts that were given up cut a worker off from its jobs](N142-abandoned-counts-cut-a-worker-off.md) | a testing model |
+| N143 | [The archive and downloads never yield to uploads](N143-the-archive-never-yields-to-uploads.md) | a testing model |
+| N144 | [Archived tiles stay on their holders if the coordinator that archived them dies](N144-releases-die-with-their-coordinator.md) | a reviewing model |
+| N145 | [A late copy of a refused submission starts the job](N145-a-refused-submission-starts-a-job.md) | a testing model |
+| N146 | [A large job never ends if the ledger was away as it ran](N146-a-large-job-never-ends-after-an-outage.md) | a testing model |
+| N147 | [Large jobs take all of a coordinator's places](N147-large-jobs-take-all-of-a-coordinators-places.md) | a testing model |
+| N148 | [Deleted cohorts that jobs keep escape the quota and the store's room](N148-deleted-cohorts-that-jobs-keep-escape-the-quota.md) | a testing model |
+| N149 | [A job with a minimum fails because another user's data fill the store](N149-a-sparse-answer-fails-for-others-data.md) | a testing model |
+| N150 | [A repair takes a damaged cohort although a sound one is there](N150-a-repair-takes-a-damaged-cohort.md) | a testing model |
+| N151 | [An empty note of a crash keeps a coordinator from starting](N151-an-empty-crash-note-stops-a-coordinator.md) | a testing model |
+| N152 | [A group with very many shares cannot be deleted](N152-a-groups-shares-end-in-one-call.md) | a testing model |
+| N153 | [Catching up after an outage takes a job's stripes back](N153-catching-up-takes-stripes-back.md) | a testing model |
+| N154 | [Room is held back for as long as an earlier job runs](N154-room-is-held-back-behind-a-long-job.md) | a testing model |
+| N155 | [Of two jobs with a minimum that outgrow the store together, one fails](N155-a-second-sparse-job-fails-for-room.md) | a testing model |
+| N160 | [Under `up --ray`, Ray's users can read a coordinator's secrets](N160-rays-users-reach-a-coordinator.md) | a reviewing model |
+| N162 | [Callers without a key can use up the ledger's connections](N162-other-programs-ports-are-unbounded.md) | a reviewing model |
+| N163 | [A stranger's relay that is bound to an interface gets the token](N163-a-relay-bound-to-an-interface.md) | a testing model |
+| N164 | [The single store never ends a silent connection](N164-the-single-store-keeps-silent-connections.md) | a testing model |
+| N165 | [An OSD could move to a port that the firewall does not open](N165-an-osd-could-move-to-a-closed-port.md) | a testing model |
+| N166 | [A client behind a NAT on the coordinator's machine is told a wrong cause](N166-a-relayed-client-is-told-a-wrong-cause.md) | a testing model |
+| N167 | [Three slips in the fix of N19](N167-three-slips-in-the-fix-of-n19.md) | a testing model |
+| N170 | [Three sound inputs end in an error](N170-three-raw-errors.md) | a testing model |
+| N171 | [After a full disk, the single store calls confirmed objects lost](N171-a-full-disk-tears-an-index.md) | a testing model |
+| N172 | [A DataArray's alleles are ignored](N172-a-data-arrays-alleles-are-ignored.md) | a testing model |
+| N173 | [A DataFrame's chromosomes are ignored](N173-a-data-frames-chromosomes-are-ignored.md) | a testing model |
+| N174 | [Calls that are true or false turn 1/1 into 0/1](N174-boolean-calls-in-vcf-zarr.md) | a testing model |
+| N175 | [A refused `kinmul share` has shared the cohort](N175-a-refused-share-has-shared.md) | a testing model |
+| N176 | [Chromosome 23 is X in every species](N176-chromosome-23-of-other-species.md) | a testing model |
+| N177 | [People who are indexed by their site too are taken for markers](N177-people-by-site-are-taken-for-markers.md) | a testing model |
+| N178 | [A result's cutoff is taken on the service's word](N178-a-cutoff-on-the-services-word.md) | a testing model |
+| N179 | [`table.above` is held against no hash](N179-above-has-no-hash.md) | a testing model |
+| N180 | [Four raw errors, and a guessed scale of dosages](N180-four-raw-errors-and-a-guessed-scale.md) | a testing model |
+| N181 | [A tile whose three copies have rotted stops every backup](N181-a-rotten-tile-stops-backups.md) | a testing model |
+| N182 | [A stale Zarr index, unread column names, and plink2's plain matrix](N182-three-leads-about-files.md) | a testing model |
+| N190 | [`accept-loss` gives up a loss that it does not name](N190-accept-loss-gives-up-a-loss-that-it-does-not-name.md) | a testing model |
+| N191 | [A backup fails at once during a failover, and gives untrue advice about a silent object](N191-a-backup-fails-at-once-during-a-failover.md) | a testing model |
+| N192 | [`accept-loss` chooses an old ledger disk while a right one is in place](N192-accept-loss-chooses-an-old-ledger-disk-beside-a-right-one.md) | a testing model |
+| N193 | [`init` with another `--out` overwrites a live cluster's pool file and authority](N193-init-overwrites-the-pools-file.md) | a testing model |
+| N194 | [A restore of the newest snapshot ends newer tokens and shares](N194-an-abandoned-branch-overrules-later-grants.md) | a testing model |
+| N195 | [A burst of TLS connections is taken for strangers](N195-a-burst-of-tls-connections-is-taken-for-strangers.md) | a testing model |
+| N196 | [The single store's node exits if it is started with no free byte](N196-the-single-store-exits-on-a-full-disk.md) | a testing model |
+| N197 | [A table that has lost many tiles needs one failed download for every twenty or so](N197-a-lost-table-needs-many-downloads.md) | a testing model |
+| N200 | [The refused tiles of a job that waits for room stay on the workers](N200-a-waiting-jobs-refused-tiles-fill-the-workers.md) | a reviewing model |
+| N201 | [A stale report that a product is coming discards it](N201-a-stale-coming-discards-a-product.md) | a testing model |
+| N202 | [During an upload, one slow holder takes all of the readers' archive streams](N202-one-slow-holder-takes-the-readers-streams.md) | a testing model |
+| N203 | [In a nearly full store, a job with a minimum can fail if its first tiles mislead](N203-misleading-first-tiles-fail-a-sparse-job.md) | a reviewing model |
+| N204 | [Where tables last over an hour, later jobs can keep a large one from its room without end](N204-a-large-job-is-passed-for-room-without-end.md) | a testing model |
+| N205 | [Researchers who run one job after another pass a large one many times over](N205-researchers-pass-a-large-job-without-limit.md) | a testing model |
+| N210 | [A wrong URL that serves a web page is retried for 75 seconds](N210-a-wrong-url-is-retried.md) | a reviewing model |
+| N211 | [Chromosome 23 of other species is still X in three places](N211-chromosome-23-is-still-x.md) | a testing model |
+| N212 | [A stored cohort forgets its species](N212-a-stored-cohort-forgets-its-species.md) | a testing model |
+| N213 | [A refused command leaves its uploads in the quota](N213-a-refused-command-leaves-its-uploads.md) | a testing model |
+| N214 | [Sample IDs and the page's pairs rest on one coordinator's word](N214-labels-on-one-coordinators-word.md) | a testing model |
+| N215 | [A cohort that is deleted while it is shared can be passed on for ever](N215-a-deleted-cohort-is-passed-on.md) | a testing model |
+| N216 | [An array that says which allele it counts is not believed](N216-an-array-counts-another-allele.md) | a testing model |
+| N217 | [`--align` takes a counted reference base for a deletion](N217-a-reference-base-is-taken-for-a-deletion.md) | a testing model |
+| N218 | [A second `--keep` or `--extract` replaces the first](N218-a-repeated-list-replaces-the-first.md) | a testing model |
+| N219 | [The R example spoils sample IDs](N219-the-r-example-spoils-ids.md) | a testing model |
+| N220 | [Three more files of other species are refused or misread](N220-more-files-of-other-species.md) | a testing model |
+| N221 | [A proxy whose path has `/v1/` does not work, and a web server ends a failover](N221-proxies-paths-and-web-servers.md) | a testing model |
+| N230 | [A worker that is renamed leaves its quarantine behind](N230-a-renamed-worker-leaves-its-quarantine.md) | a testing model |
+| N231 | [After a reset connection, the driver starts no worker for five minutes](N231-a-reset-connection-stops-the-driver.md) | a testing model |
+| N232 | [The independent checker took some failures for "not tried"](N232-the-checker-excuses-too-much.md) | a testing model |
+| N233 | [An upload that comes and goes makes one of two growing answers fail](N233-an-upload-makes-a-growing-answer-fail.md) | a testing model |
+| N235 | [A quoted X counts as an autosome](N235-a-quoted-x-counts-as-an-autosome.md) | a testing model |
+| N236 | [A Zarr array that has lost its metadata is passed over](N236-a-zarr-array-without-its-metadata.md) | a testing model |
+| N237 | [A tuple of rows selects something else than in numpy](N237-a-tuple-of-rows.md) | a testing model |
+| N238 | [A dosage without a digit is read as 0](N238-a-dosage-without-a-digit.md) | a testing model |
+| N239 | [After `up --ray`, a folder never starts without that Ray again](N239-up-never-gets-its-head-back.md) | a testing model |
+| N240 | [A cut chunk of VCF Zarr is read as other calls](N240-a-cut-zarr-chunk.md) | a testing model |
+| N241 | [A position is read in part](N241-positions-are-read-in-part.md) | a testing model |
+| N242 | [A full temporary disk hides htslib's complaints](N242-a-full-disk-hides-damage.md) | a testing model |
+| N243 | [With stderr closed, remarks end up among the data](N243-a-closed-stderr.md) | a testing model |
+| N244 | [A `.pvar` that has lost an ALT gives wrong calls](N244-a-pvar-that-has-lost-an-alt.md) | a testing model |
+| N245 | [`--align` takes a reference base for a deletion that a `.bim` lists the other way round](N245-a-deletion-that-a-bim-lists-the-other-way.md) | a testing model |
+| N246 | [Dosages on another species' numbered X are read as diploid](N246-dosages-on-a-numbered-x.md) | a testing model |
+| N247 | [An array with `REF`, `ALT` and `counted` is refused](N247-an-array-that-counts-alt-is-refused.md) | a testing model |
+| N248 | [An address that once answered 404 stays written off](N248-an-address-stays-written-off.md) | a testing model |
+| N249 | [A square table is transposed on one coordinator's word](N249-a-square-table-is-transposed.md) | a testing model |
+| N260 | [A right ledger disk is overwritten if its last changes were confirmed without the store](N260-a-disk-with-changes-made-without-the-store-is-overwritten.md) | a testing model |
+| N261 | [`kinmul archive` succeeds while the ledger or the store is on an old disk](N261-archive-succeeds-on-an-old-disk.md) | a reviewing model |
+| N262 | [A new store is called full after a restore, since the former one was](N262-a-restored-store-is-called-full.md) | a reviewing model |
+| N263 | [A waiting job's lost tiles keep the store "full" for ever](N263-lost-tiles-keep-the-store-full.md) | a testing model |
+| N264 | [Another branch's erasure ends shares that were given later](N264-another-branchs-erasure-ends-later-shares.md) | a testing model |
+| N265 | [A dead store node's copies are never made again once others were taken out](N265-no-repair-after-nodes-were-taken-out.md) | a testing model |
+| N266 | [`restore --despite-damage` does not record the cohorts that it knows to be damaged](N266-a-restore-does-not-record-damaged-cohorts.md) | a testing model |
+| N280 | [A negative period would delete tables at once](N280-a-negative-period-deletes-at-once.md) | a testing model |
 | N281 | [A copy of a Ceph node's folder from its last second is taken for the current one](N281-a-recent-copy-of-a-store-disk-is-trusted.md) | a test |
-| N290 | [Ceph gives up several store nodes while nobody checks the room](N290-ceph-gives-up-nodes-while-nobody-checks-the-room.md) | a tester |
-| N330 | [A file of variant sites alone loses relatives without a word](N330-a-file-of-variant-sites-loses-relatives.md) | a tester |
-| N331 | [Sound VCFs are called damaged](N331-sound-vcfs-are-called-damaged.md) | a tester |
-| N332 | [Filesets that plink2 reads are refused for a wrong cause](N332-plinks-filesets-are-refused.md) | a tester |
-| N333 | [VCF Zarr from bio2zarr is refused without a remedy](N333-bio2zarrs-folders-are-refused.md) | a tester |
-| H1 | [A cut-off machine stops a textbook job](H1-a-cut-off-machine-stops-a-textbook-job.md) | the review |
-| H2 | [A cut-off worker remakes its own tile for ever](H2-a-cut-off-worker-remakes-its-own-tile-for-ever.md) | the review |
-| H3 | [One hanging disk stops jobs](H3-one-hanging-disk-stops-jobs.md) | the review |
-| H4 | [A sick ledger primary is never replaced](H4-a-sick-ledger-primary-is-never-replaced.md) | the review |
-| H5 | [A cut-off standby blocks two healthy ledger nodes](H5-a-cut-off-standby-blocks-two-healthy-ledger-nodes.md) | the review |
-| H6 | [Old tiles fill the workers' room after a takeover](H6-old-tiles-fill-the-workers-room-after-a-takeover.md) | the review |
-| H7 | [A short pause of a head restarts jobs](H7-a-short-pause-of-a-head-restarts-jobs.md) | the review |
-| H8 | [Counting a very wide cohort cuts the coordinator off](H8-counting-a-very-wide-cohort-cuts-the-coordinator-off.md) | the review |
-| H9 | [One sick machine fails sound jobs and uploads](H9-one-sick-machine-fails-sound-jobs-and-uploads.md) | the review |
-| H10 | [A flaky sender gets sound workers quarantined](H10-a-flaky-sender-gets-sound-workers-quarantined.md) | the review |
-| H11 | [A done table cannot be read while its holders cannot reach the store](H11-a-done-table-cannot-be-read-while-its-holders-cannot-reach-the-store.md) | the review |
-| H12 | [An object that can never be read is never given up](H12-an-object-that-can-never-be-read-is-never-given-up.md) | the review |
-| H13 | [A job is half-run with one of two machines lost](H13-a-job-is-half-run-with-one-of-two-machines-lost.md) | the review |
-| H14 | [A clock that is put back stalls a dead owner's job](H14-a-clock-that-is-put-back-stalls-a-dead-owners-job.md) | the review |
-| H15 | [`up --tls` on an existing folder breaks the folder](H15-up-tls-on-an-existing-folder-breaks-the-folder.md) | the review |
-| H16 | [A disk filled at one stroke never opens again](H16-a-disk-filled-at-one-stroke-never-opens-again.md) | the review |
-| H17 | [A large job waits for room for ever](H17-a-large-job-waits-for-room-for-ever.md) | the review |
-| H18 | [A ledger node never starts again beside its orphaned PostgreSQL](H18-an-orphaned-postgresql.md) | the review |
-| S1 | [A revoked token works on a resumed machine](S1-a-revoked-token-after-a-pause.md) | the review |
-| S2 | [Another account on the machine gets the administrator's token](S2-another-account-on-the-machine.md) | the review |
-| S3 | [Anybody without a token can fill the store machine's disk](S3-unsigned-forms-fill-the-disk.md) | the review |
-| S4 | [Erased genotypes stay in former workers' caches](S4-erased-genotypes-stay-in-former-workers-caches.md) | the review |
-| S5 | [One empty upload reserves the whole store](S5-one-empty-upload-reserves-the-whole-store.md) | the review |
-| S6 | [Small requests take gigabytes of a coordinator](S6-small-requests-take-gigabytes-of-a-coordinator.md) | the review |
-| S7 | [A small upload fills a worker's memory](S7-a-small-upload-fills-a-workers-memory.md) | the review |
-| S8 | [One user's unreadable chunks stall all uploads](S8-one-users-unreadable-chunks-stall-all-uploads.md) | the review |
-| S9 | [Labels escape the quota](S9-labels-escape-the-quota.md) | the review |
-| S10 | [One user takes all of the ledger's connections](S10-one-user-takes-all-of-the-ledgers-connections.md) | the review |
-| S11 | [Half-sent requests crash a coordinator, or get others' jobs failed](S11-half-sent-requests.md) | the review |
-| R2 | [Python lacks the command line's notes](R2-notes-in-python.md) | the review |
-| R3 | [A claim does not check its owner](R3-a-claim-does-not-check-its-owner.md) | the review |
-| R4 | [Cohorts are never scrubbed, and erasure's periods can clash](R4-cohorts-are-never-scrubbed-and-erasures-periods-can-clash.md) | the review |
-| R6 | [A wrong reason for waiting, and two more small faults](R6-a-wrong-reason-for-waiting-and-two-more-small-faults.md) | the review |
-| R8 | [Doubts about the latest fixes](R8-doubts-about-the-latest-fixes.md) | a tester |
-| R9 | [Leads in the latest fixes](R9-leads-in-the-latest-fixes.md) | a tester |
-| T1 | [The test of a paused worker counted the wrong bytes](T1-the-test-of-a-paused-worker.md) | the review |
-| T2 | [The history test excuses too much](T2-the-history-test-excuses-too-much.md) | the review |
-| T3 | [The storm lacks some kinds of fault](T3-the-storm-lacks-some-kinds-of-fault.md) | the review |
-| T4 | [A test's disk image gives EIO after its power cut](T4-a-remounted-image-gives-eio.md) | the review |
-| T5 | [A store node that returns may be the last to erase](T5-a-returning-node-erases-late.md) | the review |
-| T6 | [Tests that may fail by chance](T6-tests-that-may-fail-by-chance.md) | the review |
-| N234 | [A result of a cohort that was once shared with everyone reaches a group's later members](N234-a-group-passes-a-deleted-cohort-on.md) | a tester |
-| N355 | [`--method gcta` counts markers with one allele](N355-gcta-counted-monomorphic-markers.md) | the review |
-| N356 | [One machine that joins gets every job refused](N356-a-machine-that-joins-gets-jobs-refused.md) | the review |
-| N282 | [A colleague's job keeps an erased user's genotypes](N282-a-colleagues-job-keeps-erased-genotypes.md) | a tester |
-| N345 | [A sample with few calls has dozens of relatives, and the worse duplicate is kept](N345-few-calls-make-relatives.md) | a tester |
-| N346 | [The web page searches only the closest pairs, and rounds ties its own way](N346-the-page-searches-only-the-closest-pairs.md) | a tester |
-| N365 | [The service calls a sheep's autosomes X, Y and MT](N365-sheeps-autosomes-are-called-x.md) | a tester |
-| N366 | [Variables in a node's environment decide where genotypes go](N366-the-environment-redirects-the-store.md) | the review |
-| N367 | [A bucket with versions keeps every deleted genotype](N367-a-bucket-with-versions-erases-nothing.md) | the review |
-| N368 | [A web server that answers 400, 401 or 403 ends a client's failover](N368-a-web-servers-refusal-ends-a-failover.md) | a tester |
-| N310 | [Behind PgBouncer, jobs are accepted with `synchronous_commit = off`](N310-a-pooler-spreads-a-sessions-settings.md) | the review |
-| N311 | [With `host=a,b` and one port, a frozen first host hides the primary](N311-a-frozen-host-hides-the-primary.md) | the review |
-| R5 | [A restore revives tokens, and Ray's users can reach a coordinator on their node](R5-a-restore-revives-tokens-and-three-more-ways-in.md) | the review |
-| N300 | [A backup exits with 0 although no sound copy of an object is left](N300-a-backup-without-a-sound-copy.md) | a tester |
-| N301 | [An audit entry of the same number hides another branch's `unshare`](N301-an-equal-number-hides-an-unshare.md) | a tester |
-| N320 | [A period, size or count that cannot work was accepted](N320-settings-out-of-range.md) | a tester |
-| N321 | [A node that Slurm pre-empts does not archive its tiles](N321-a-preempted-node-does-not-archive.md) | a tester |
-| N369 | [A refusal leaves an unfinished filtered cohort in the quota](N369-a-refusal-leaves-a-half-filtered-cohort.md) | a tester |
-| N370 | [Beside a long job, a researcher's tiny jobs pay for another's batch](N370-tiny-jobs-pay-for-anothers-batch.md) | a tester |
-| N371 | [On MinIO uploads stay off, its quota is an outage, and a denial is a full store](N371-minios-answers-are-misread.md) | the review |
+| N290 | [Ceph gives up several store nodes while nobody checks the room](N290-ceph-gives-up-nodes-while-nobody-checks-the-room.md) | a testing model |
+| N330 | [A file of variant sites alone loses relatives without a word](N330-a-file-of-variant-sites-loses-relatives.md) | a testing model |
+| N331 | [Sound VCFs are called damaged](N331-sound-vcfs-are-called-damaged.md) | a testing model |
+| N332 | [Filesets that plink2 reads are refused for a wrong cause](N332-plinks-filesets-are-refused.md) | a testing model |
+| N333 | [VCF Zarr from bio2zarr is refused without a remedy](N333-bio2zarrs-folders-are-refused.md) | a testing model |
+| H1 | [A cut-off machine stops a textbook job](H1-a-cut-off-machine-stops-a-textbook-job.md) | a reviewing model |
+| H2 | [A cut-off worker remakes its own tile for ever](H2-a-cut-off-worker-remakes-its-own-tile-for-ever.md) | a reviewing model |
+| H3 | [One hanging disk stops jobs](H3-one-hanging-disk-stops-jobs.md) | a reviewing model |
+| H4 | [A sick ledger primary is never replaced](H4-a-sick-ledger-primary-is-never-replaced.md) | a reviewing model |
+| H5 | [A cut-off standby blocks two healthy ledger nodes](H5-a-cut-off-standby-blocks-two-healthy-ledger-nodes.md) | a reviewing model |
+| H6 | [Old tiles fill the workers' room after a takeover](H6-old-tiles-fill-the-workers-room-after-a-takeover.md) | a reviewing model |
+| H7 | [A short pause of a head restarts jobs](H7-a-short-pause-of-a-head-restarts-jobs.md) | a reviewing model |
+| H8 | [Counting a very wide cohort cuts the coordinator off](H8-counting-a-very-wide-cohort-cuts-the-coordinator-off.md) | a reviewing model |
+| H9 | [One sick machine fails sound jobs and uploads](H9-one-sick-machine-fails-sound-jobs-and-uploads.md) | a reviewing model |
+| H10 | [A flaky sender gets sound workers quarantined](H10-a-flaky-sender-gets-sound-workers-quarantined.md) | a reviewing model |
+| H11 | [A done table cannot be read while its holders cannot reach the store](H11-a-done-table-cannot-be-read-while-its-holders-cannot-reach-the-store.md) | a reviewing model |
+| H12 | [An object that can never be read is never given up](H12-an-object-that-can-never-be-read-is-never-given-up.md) | a reviewing model |
+| H13 | [A job is half-run with one of two machines lost](H13-a-job-is-half-run-with-one-of-two-machines-lost.md) | a reviewing model |
+| H14 | [A clock that is put back stalls a dead owner's job](H14-a-clock-that-is-put-back-stalls-a-dead-owners-job.md) | a reviewing model |
+| H15 | [`up --tls` on an existing folder breaks the folder](H15-up-tls-on-an-existing-folder-breaks-the-folder.md) | a reviewing model |
+| H16 | [A disk filled at one stroke never opens again](H16-a-disk-filled-at-one-stroke-never-opens-again.md) | a reviewing model |
+| H17 | [A large job waits for room for ever](H17-a-large-job-waits-for-room-for-ever.md) | a reviewing model |
+| H18 | [A ledger node never starts again beside its orphaned PostgreSQL](H18-an-orphaned-postgresql.md) | a reviewing model |
+| S1 | [A revoked token works on a resumed machine](S1-a-revoked-token-after-a-pause.md) | a reviewing model |
+| S2 | [Another account on the machine gets the administrator's token](S2-another-account-on-the-machine.md) | a reviewing model |
+| S3 | [Anybody without a token can fill the store machine's disk](S3-unsigned-forms-fill-the-disk.md) | a reviewing model |
+| S4 | [Erased genotypes stay in former workers' caches](S4-erased-genotypes-stay-in-former-workers-caches.md) | a reviewing model |
+| S5 | [One empty upload reserves the whole store](S5-one-empty-upload-reserves-the-whole-store.md) | a reviewing model |
+| S6 | [Small requests take gigabytes of a coordinator](S6-small-requests-take-gigabytes-of-a-coordinator.md) | a reviewing model |
+| S7 | [A small upload fills a worker's memory](S7-a-small-upload-fills-a-workers-memory.md) | a reviewing model |
+| S8 | [One user's unreadable chunks stall all uploads](S8-one-users-unreadable-chunks-stall-all-uploads.md) | a reviewing model |
+| S9 | [Labels escape the quota](S9-labels-escape-the-quota.md) | a reviewing model |
+| S10 | [One user takes all of the ledger's connections](S10-one-user-takes-all-of-the-ledgers-connections.md) | a reviewing model |
+| S11 | [Half-sent requests crash a coordinator, or get others' jobs failed](S11-half-sent-requests.md) | a reviewing model |
+| R2 | [Python lacks the command line's notes](R2-notes-in-python.md) | a reviewing model |
+| R3 | [A claim does not check its owner](R3-a-claim-does-not-check-its-owner.md) | a reviewing model |
+| R4 | [Cohorts are never scrubbed, and erasure's periods can clash](R4-cohorts-are-never-scrubbed-and-erasures-periods-can-clash.md) | a reviewing model |
+| R6 | [A wrong reason for waiting, and two more small faults](R6-a-wrong-reason-for-waiting-and-two-more-small-faults.md) | a reviewing model |
+| R8 | [Doubts about the latest fixes](R8-doubts-about-the-latest-fixes.md) | a testing model |
+| R9 | [Leads in the latest fixes](R9-leads-in-the-latest-fixes.md) | a testing model |
+| T1 | [The test of a paused worker counted the wrong bytes](T1-the-test-of-a-paused-worker.md) | a reviewing model |
+| T2 | [The history test excuses too much](T2-the-history-test-excuses-too-much.md) | a reviewing model |
+| T3 | [The storm lacks some kinds of fault](T3-the-storm-lacks-some-kinds-of-fault.md) | a reviewing model |
+| T4 | [A test's disk image gives EIO after its power cut](T4-a-remounted-image-gives-eio.md) | a reviewing model |
+| T5 | [A store node that returns may be the last to erase](T5-a-returning-node-erases-late.md) | a reviewing model |
+| T6 | [Tests that may fail by chance](T6-tests-that-may-fail-by-chance.md) | a reviewing model |
+| N234 | [A result of a cohort that was once shared with everyone reaches a group's later members](N234-a-group-passes-a-deleted-cohort-on.md) | a testing model |
+| N355 | [`--method gcta` counts markers with one allele](N355-gcta-counted-monomorphic-markers.md) | a reviewing model |
+| N356 | [One machine that joins gets every job refused](N356-a-machine-that-joins-gets-jobs-refused.md) | a reviewing model |
+| N282 | [A colleague's job keeps an erased user's genotypes](N282-a-colleagues-job-keeps-erased-genotypes.md) | a testing model |
+| N345 | [A sample with few calls has dozens of relatives, and the worse duplicate is kept](N345-few-calls-make-relatives.md) | a testing model |
+| N346 | [The web page searches only the closest pairs, and rounds ties its own way](N346-the-page-searches-only-the-closest-pairs.md) | a testing model |
+| N365 | [The service calls a sheep's autosomes X, Y and MT](N365-sheeps-autosomes-are-called-x.md) | a testing model |
+| N366 | [Variables in a node's environment decide where genotypes go](N366-the-environment-redirects-the-store.md) | a reviewing model |
+| N367 | [A bucket with versions keeps every deleted genotype](N367-a-bucket-with-versions-erases-nothing.md) | a reviewing model |
+| N368 | [A web server that answers 400, 401 or 403 ends a client's failover](N368-a-web-servers-refusal-ends-a-failover.md) | a testing model |
+| N310 | [Behind PgBouncer, jobs are accepted with `synchronous_commit = off`](N310-a-pooler-spreads-a-sessions-settings.md) | a reviewing model |
+| N311 | [With `host=a,b` and one port, a frozen first host hides the primary](N311-a-frozen-host-hides-the-primary.md) | a reviewing model |
+| R5 | [A restore revives tokens, and Ray's users can reach a coordinator on their node](R5-a-restore-revives-tokens-and-three-more-ways-in.md) | a reviewing model |
+| N300 | [A backup exits with 0 although no sound copy of an object is left](N300-a-backup-without-a-sound-copy.md) | a testing model |
+| N301 | [An audit entry of the same number hides another branch's `unshare`](N301-an-equal-number-hides-an-unshare.md) | a testing model |
+| N320 | [A period, size or count that cannot work was accepted](N320-settings-out-of-range.md) | a testing model |
+| N321 | [A node that Slurm pre-empts does not archive its tiles](N321-a-preempted-node-does-not-archive.md) | a testing model |
+| N369 | [A refusal leaves an unfinished filtered cohort in the quota](N369-a-refusal-leaves-a-half-filtered-cohort.md) | a testing model |
+| N370 | [Beside a long job, a researcher's tiny jobs pay for another's batch](N370-tiny-jobs-pay-for-anothers-batch.md) | a testing model |
+| N371 | [On MinIO uploads stay off, its quota is an outage, and a denial is a full store](N371-minios-answers-are-misread.md) | a reviewing model |
 | N380 | [A sparse relationship matrix gets tiles of 8 x 8, and stalls other jobs](N380-a-sparse-matrix-gets-tiny-tiles.md) | the independent check |
 | N381 | [A gateway answers from an old ledger](N381-a-gateway-answers-from-an-old-ledger.md) | the independent check |
 | N382 | [Small jobs wait behind a long one that has few multiply-adds](N382-a-narrow-job-is-not-passed.md) | the independent check |
@@ -317,11 +317,11 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N630 | [A named textbook code was refused at four million markers](N630-a-textbook-code-refused-for-many-markers.md) | the independent check |
 | N500 | [Pairs of an earlier version are adopted without their samples' calls](N500-adopted-pairs-without-their-calls.md) | the independent check |
 | N501 | [`--new` calls every old ID that two cohorts share a swap](N501-new-pairs-and-false-swaps.md) | the independent check |
-| N620 | [A list of only the new pairs passes for a list of all](N620-new-pairs-pass-for-all.md) | the review |
+| N620 | [A list of only the new pairs passes for a list of all](N620-new-pairs-pass-for-all.md) | a reviewing model |
 | N502 | [An unfinished batch outlives its cohort as an ordinary upload](N502-a-batch-outlives-its-cohort.md) | the independent check |
 | N600 | [A small job does not quarantine its faulty worker](N600-a-faulty-worker-is-not-quarantined.md) | a test |
-| R1 | [Small jobs were slow after a power cut of 330 workers](R1-small-jobs-were-slow-after-a-power-cut-of-330-workers.md) | the review |
-| R7 | [Three stalls that were seen rarely](R7-three-stalls-that-were-seen-rarely.md) | the review |
-| R10 | [Leads that nobody has followed](R10-leads-that-nobody-has-followed.md) | a tester |
+| R1 | [Small jobs were slow after a power cut of 330 workers](R1-small-jobs-were-slow-after-a-power-cut-of-330-workers.md) | a reviewing model |
+| R7 | [Three stalls that were seen rarely](R7-three-stalls-that-were-seen-rarely.md) | a reviewing model |
+| R10 | [Leads that nobody has followed](R10-leads-that-nobody-has-followed.md) | a testing model |
 | N601 | [The model of ancestry outlives its cohort and its job](N601-the-model-of-ancestry-outlives-its-cohort.md) | a reviewing model |
 | N610 | [With missing calls, a large cohort gets the components of another matrix](N610-components-of-another-matrix.md) | comparing with plink2 |
