@@ -593,7 +593,7 @@ POLICIES = {
     "regions are square": ("regions.py", "if height > width else", "if True else", "test_placement.py"),
     "regions grow from a corner": (
         "regions.py",
-        "np.maximum(rows - rows.min(), columns - columns.min())",
+        "np.maximum(down, across)",
         "rows",
         "test_placement.py",
     ),
