@@ -15,7 +15,7 @@ import pytest
 
 import kinmul
 from kinmul.data import hardy, report_lines, tallies
-from kinmul.data.cohorts import bed_counts
+from kinmul.data.cohorts import file_counts
 from kinmul.data.cohorts.sources import open_source
 from kinmul.data.packing import pack
 from tests import needs
@@ -70,8 +70,8 @@ OPTIONS = [
 @needs.program("plink2")
 @pytest.mark.parametrize("options", OPTIONS)
 def test_the_reports_and_the_choice_are_plink2s(options, either, monkeypatch):
-    monkeypatch.setattr(bed_counts, "_STRIPE", 128)
-    monkeypatch.setattr(bed_counts, "_RUN", 300)
+    monkeypatch.setattr(file_counts, "_STRIPE", 128)
+    monkeypatch.setattr(file_counts, "_RUN", 300)
     plink2(f"--bfile a {REPORTS} --write-snplist --write-samples {as_words(options)}")
     kinmul.qc("a.bed", **options).save("ours")
     assert_same_reports()

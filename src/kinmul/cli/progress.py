@@ -1,5 +1,7 @@
 """One line on stderr that shows how far a step has come."""
 
+import os
+import sys
 import threading
 import time
 from typing import Self
@@ -39,18 +41,18 @@ class ProgressLine:
     def _draw(self) -> None:
         if self._ended.wait(SHOWN_AFTER_S):
             return
-        from rich import console, progress
-
-        if not (screen := console.Console(stderr=True)).is_terminal:
+        if not (sys.stderr.isatty() or os.environ.get("TTY_COMPATIBLE") == "1"):
             while not self._ended.wait(LOGGED_EVERY_S):
                 self._print()
             return
+        from rich import console, progress
+
         with progress.Progress(
             progress.TextColumn("{task.description}", markup=False),
             progress.BarColumn(bar_width=24),
             progress.TimeElapsedColumn(),
             progress.TextColumn("{task.fields[note]}", markup=False),
-            console=screen,
+            console=console.Console(stderr=True),
             redirect_stdout=False,
             auto_refresh=False,
             transient=True,

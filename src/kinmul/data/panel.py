@@ -1,6 +1,6 @@
 """The types and helpers that all readers of marker-by-marker files share."""
 
-from collections.abc import Generator, Iterable, Sequence
+from collections.abc import Callable, Generator, Iterable, Sequence
 from dataclasses import dataclass, field
 from itertools import repeat
 from pathlib import Path
@@ -20,6 +20,8 @@ NO_MARKERS = "has no markers, as a failed step may leave it; make it again, or l
 # Why a marker's calls cannot be written as 0, 1 or 2 copies of one allele, or are not to be read:
 # in PLINK, a negative position excludes a marker.
 Flaw = Literal["multi_allelic", "fractional", "polyploid", "unscaled", "negative_position"]
+# Reads the rows at some places of one file: from a sample on, which is a multiple of four, so many samples.
+RowReader = Callable[[NDArray[np.int64], int, int], Packed]
 
 
 @dataclass(frozen=True)
@@ -29,7 +31,7 @@ class Slab:
     markers: list[Marker]
     calls: Packed  # one row a marker
     flaws: dict[int, Flaw] = field(default_factory=dict)  # by row; those rows hold nothing of use
-    place: tuple[Path, NDArray[np.int64]] | None = None  # a .bed file, and the byte in it of each row
+    place: tuple[RowReader, NDArray[np.int64]] | None = None  # how to read the rows again, and where each is
 
     def take(self, rows: Sequence[int]) -> "Slab":
         flaws = {new: self.flaws[old] for new, old in enumerate(rows) if old in self.flaws}

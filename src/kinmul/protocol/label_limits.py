@@ -2,13 +2,12 @@
 
 import zlib
 
-from kinmul.config import MIB
 from kinmul.errors import Refused
 from kinmul.protocol import models
 
-LABELS_BYTES = 128 * MIB  # the body that completes an upload: about three million markers
+LABELS_BYTES = 128 << 20  # the body that completes an upload: about three million markers
 # Compressed. They pass through the event loop on their way to and from the ledger.
-PACKED_BYTES = 32 * MIB
+PACKED_BYTES = 32 << 20
 LEVEL = 1  # of zlib
 
 

@@ -11,8 +11,7 @@ from pathlib import Path
 
 from kinmul.data.cohorts.reading import Location, Reading
 from kinmul.data.endings import COMPANIONS, COMPRESSED, OTHER_COMPANIONS, OTHER_FORMATS, READERS
-from kinmul.data.formats import bed, isolated
-from kinmul.data.formats.vcf import reader as vcf
+from kinmul.data.formats import bed, isolated, pgen, pgen_records
 from kinmul.data.panel import Panel, bad_file, check_name
 from kinmul.errors import Refused
 
@@ -70,10 +69,21 @@ def open_panel(path: Path, reading: Reading) -> Panel:
         case "bed":
             return bed.read(path)
         case "vcf":
-            return vcf.read(path, hard_calls)
+            from kinmul.data.formats.vcf import reader  # only here, since it slows the start of every command
+
+            return reader.read(path, hard_calls)
+        case "pgen" if records := pgen_records.decodable(path, hard_calls):
+            return pgen.read(path, hard_calls, records)
         case "pgen":
             return isolated.read("pgen", path, hard_calls=hard_calls)
     return isolated.read("vcz", path, hard_calls=hard_calls, allow_absent_chunks=reading.allow_absent_chunks)
+
+
+def can_be_reread(path: Path, reading: Reading) -> bool:
+    """Whether the slabs of its panel have a `place`."""
+    return path.suffix == ".bed" or (
+        path.suffix == ".pgen" and bool(pgen_records.decodable(path, reading.hard_calls))
+    )
 
 
 def main_file(name: str) -> str:

@@ -12,9 +12,9 @@ import numpy as np
 
 from kinmul.data import species
 from kinmul.data.cohorts import duplicates
-from kinmul.data.cohorts.bed_counts import BedCounts
 from kinmul.data.cohorts.chromosomes import Choice
-from kinmul.data.cohorts.files import open_panel
+from kinmul.data.cohorts.file_counts import FileCounts
+from kinmul.data.cohorts.files import can_be_reread, open_panel
 from kinmul.data.cohorts.name_lists import find_samples, listed_in
 from kinmul.data.cohorts.reading import LISTS, Reading
 from kinmul.data.cohorts.view import Numbers
@@ -43,8 +43,8 @@ _STEPS = {  # the options, each with what it counts
 _ON_READING = ("dropped_negative_position", "read_as_hard_calls")
 
 
-class BedView(NamedTuple):
-    whole: BedCounts
+class FileView(NamedTuple):
+    whole: FileCounts
     rows: Numbers
 
 
@@ -55,7 +55,7 @@ def unusable(report: dict[str, int]) -> int:
 
 def read_panels(
     paths: Sequence[Path], name: str, reading: Reading
-) -> tuple[Transposed | bed_bands.Bands | BedView, SourceLabels, list[Step], Mapping[str, Sequence[int]]]:
+) -> tuple[Transposed | bed_bands.Bands | FileView, SourceLabels, list[Step], Mapping[str, Sequence[int]]]:
     """The chosen calls, their labels, the steps that chose them, and the places of the other markers."""
     selection = Selection(reading, species.declared_by_all(paths))
     first = open_panel(paths[0], reading)
@@ -65,9 +65,9 @@ def read_panels(
         labels = labels if len(rows) == everybody else labels.of_samples(rows)
         if not reading.allow_duplicate_ids:
             duplicates.refuse_duplicate_ids(name, labels)
-        calls: Transposed | bed_bands.Bands | BedView
-        if reading.only_counted and all(path.suffix == ".bed" for path in paths):
-            calls = BedView(BedCounts(paths, slabs, everybody, kept := _numbers(rows)), kept)
+        calls: Transposed | bed_bands.Bands | FileView
+        if reading.only_counted and all(can_be_reread(path, reading) for path in paths):
+            calls = FileView(FileCounts(paths, slabs, everybody, kept := _numbers(rows)), kept)
         elif len(rows) == everybody and bed_bands.suits(paths, everybody):
             calls = bed_bands.rows_of(paths, slabs, everybody)
         else:

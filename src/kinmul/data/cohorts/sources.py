@@ -9,7 +9,7 @@ from typing import Any, cast
 from kinmul.data.cohorts import absent, duplicates, files
 from kinmul.data.cohorts.frequencies import filter_by_calls
 from kinmul.data.cohorts.reading import Location, Reading
-from kinmul.data.cohorts.selection import BedView, Selection, read_panels, short_name
+from kinmul.data.cohorts.selection import FileView, Selection, read_panels, short_name
 from kinmul.data.cohorts.source import Source
 from kinmul.data.cohorts.view import View
 from kinmul.data.formats import frames, npy
@@ -72,7 +72,7 @@ def _read_files(paths: list[Path], reading: Reading) -> Source:
         "steps": tuple(steps),
         "left_out": left_out,
     }
-    if isinstance(rows, BedView):
+    if isinstance(rows, FileView):
         return View.of(rows.whole, rows.rows, **described)
     source = Source(samples=rows.samples, markers=rows.markers, read=rows.packed, **described)
     return _select(source.after("read", short_name(paths), {}), reading) if arrays else source

@@ -1,6 +1,7 @@
 """PLINK 1: .bed, .bim and .fam. The calls are already two bits each, so they are never widened."""
 
 from collections.abc import Generator
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -31,10 +32,14 @@ def labelled(path: Path, people: People, markers: list[Marker]) -> Panel:
     return people.with_slabs(_slabs(path, len(people.samples), markers))
 
 
+def _read_samples(path: Path, offsets: NDArray[np.int64], top: int, samples: int) -> Packed:
+    return read_calls(path, offsets + top // 4, row_bytes(samples))
+
+
 def read_calls(path: Path, offsets: NDArray[np.int64], size: int) -> Packed:
     """A row of `size` bytes from each offset, in kinmul's codes."""
     try:
-        with path.open("rb") as file:
+        with path.open("rb", buffering=0) as file:
             calls = read_rows(file, offsets, size)
     except EOFError:
         raise bad_file(path, "was truncated while it was being read") from None
@@ -59,7 +64,7 @@ def _check(path: Path, samples: int, markers: int) -> None:
 
 def _slabs(path: Path, samples: int, markers: list[Marker]) -> Generator[Slab, None, None]:
     width = row_bytes(samples)
-    step = slab_markers(width)
+    step, reader = slab_markers(width), partial(_read_samples, path.absolute())
     bits = np.zeros(width, np.uint8)  # those that are set at any marker, while the last sample has none
 
     def read_slab(start: int) -> Slab:
@@ -69,7 +74,7 @@ def _slabs(path: Path, samples: int, markers: list[Marker]) -> Generator[Slab, N
         if samples % 4 and np.ptp(calls[:, -1] >> 2 * (samples % 4)):
             raise bad_file(path, f"has calls for more than the {samples:,} samples that its .fam lists")
         excluded = [row for row, each in enumerate(some) if each.position < 0]
-        return Slab(some, calls, dict.fromkeys(excluded, "negative_position"), (path, offsets))
+        return Slab(some, calls, dict.fromkeys(excluded, "negative_position"), (reader, offsets))
 
     for slab in in_order(read_slab, range(0, len(markers), step), threads_for(2 * step * width)):
         if not bits[-1] >> 2 * ((samples - 1) % 4) & 3:

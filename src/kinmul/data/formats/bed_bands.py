@@ -17,10 +17,9 @@ from numpy.typing import NDArray
 
 from kinmul.arithmetic.kernel import Packed
 from kinmul.data.chunks import chunk_rows, row_bytes
-from kinmul.data.formats import bed
 from kinmul.data.native import library
 from kinmul.data.packing import transpose
-from kinmul.data.panel import Slab, Versions, slab_markers
+from kinmul.data.panel import RowReader, Slab, Versions, slab_markers
 from kinmul.data.rows import transposed
 from kinmul.data.rows.transposed import Transposed
 from kinmul.data.threads import in_order, reserve, threads_for
@@ -56,12 +55,12 @@ def rows_of(paths: Sequence[Path], slabs: Iterable[Slab], samples: int) -> "Band
 
 class Bands:
     def __init__(
-        self, places: list[tuple[Path, NDArray[np.int64]]], samples: int, versions: Versions
+        self, places: list[tuple[RowReader, NDArray[np.int64]]], samples: int, versions: Versions
     ) -> None:
         """`places` say in which file each marker is, and at which byte."""
-        self._paths = [each for path, offsets in places for each in [path.absolute()] * len(offsets)]
+        self._readers = [each for reader, offsets in places for each in [reader] * len(offsets)]
         self._offsets = np.concatenate([offsets for _, offsets in places])
-        self.samples, self.markers, self._versions = samples, len(self._paths), versions
+        self.samples, self.markers, self._versions = samples, len(self._readers), versions
         step = max(4, chunk_rows(self.markers))
         width = row_bytes(self.markers)
         self._height = step * max(1, _band_bytes(samples * width) // (step * width))
@@ -131,7 +130,7 @@ class Bands:
 
     def _read(self, markers: range, top: int, samples: int) -> Packed:
         parts, first = [], markers.start
-        for path, run in groupby(self._paths[markers.start : markers.stop]):
+        for reader, run in groupby(self._readers[markers.start : markers.stop]):
             offsets = self._offsets[first : (first := first + len(list(run)))]
-            parts.append(bed.read_calls(path, offsets + top // 4, row_bytes(samples)))
+            parts.append(reader(offsets, top, samples))
         return parts[0] if len(parts) == 1 else np.concatenate(parts)

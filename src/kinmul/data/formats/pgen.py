@@ -1,35 +1,32 @@
-"""PLINK 2: .pgen, .pvar (or .pvar.zst) and .psam, through pgenlib."""
+"""PLINK 2: .pgen, .pvar (or .pvar.zst) and .psam. What `pgen_records` cannot decode, pgenlib does."""
 
-import io
-import struct
 import threading
 from collections.abc import Callable, Generator
-from functools import partial
 from pathlib import Path
+from typing import Any
 
 import numpy as np
-import pgenlib
 from numpy.typing import NDArray
 
 from kinmul.data.calls import from_dosages
-from kinmul.data.formats import bed
+from kinmul.data.chunks import row_bytes
+from kinmul.data.formats import bed, pgen_records
 from kinmul.data.formats.arrays import ArrayRows
 from kinmul.data.formats.marker_lists import read_markers
+from kinmul.data.formats.pgen_records import DOSAGES, HEADER, Records
 from kinmul.data.formats.sample_lists import read_samples
 from kinmul.data.labels import Marker
 from kinmul.data.packing import MISSING
-from kinmul.data.panel import Flaw, Panel, Slab, bad_file
+from kinmul.data.panel import Flaw, Panel, Slab, bad_file, slab_markers
 from kinmul.data.threads import in_order, threads_for
 
 _STEP_CALLS, _STEP_MARKERS = 1 << 22, 512  # the most in a slab
-_HEADER = struct.Struct("<2xBIIB")  # its storage mode, its markers and samples, and the form of its index
-_BLOCK_MARKERS = 1 << 16  # the index lists them in blocks
 _ONLY_CALLS = 2  # a storage mode
-_DOSAGES = 0x60  # the bits of a record's type which say that it has any
 _FURTHER_ALLELES = 8  # the bit of a record's type which says that it has calls of a second ALT
 
 
-def read(path: Path, hard_calls: bool) -> Panel:
+def read(path: Path, hard_calls: bool, records: Records | None = None) -> Panel:
+    """Without decodable `records` it uses pgenlib, and should then run in a process of its own."""
     # `plink2 --make-bpgen` writes a .bim and a .fam. Beside a .bed, they are that file's.
     hybrid = not any(path.with_suffix(each).exists() for each in (".psam", ".pvar", ".pvar.zst", ".bed"))
     lists = (".fam", ".bim") if hybrid and path.with_suffix(".fam").exists() else (".psam", ".pvar")
@@ -47,11 +44,15 @@ def read(path: Path, hard_calls: bool) -> Panel:
         return bed.labelled(path, people, markers)
     _refuse_other_counts(path, listed, len(markers), path.with_suffix(lists[0]), len(samples))
     offsets = np.insert(alleles.cumsum(), 0, 0) if alleles.max() > 2 else None
-    open_reader = partial(
-        pgenlib.PgenReader, bytes(path), len(samples), len(markers), allele_idx_offsets=offsets
-    )
-    open_reader().close()  # which checks the index
-    types = _record_types(path)
+
+    def open_reader() -> Any:
+        import pgenlib
+
+        return pgenlib.PgenReader(bytes(path), len(samples), len(markers), allele_idx_offsets=offsets)
+
+    if not records:
+        open_reader().close()  # which checks the index
+    types = records.types if records else _record_types(path)
     for number in np.flatnonzero(types & _FURTHER_ALLELES):
         if alleles[number] == 2:  # pgenlib would count every ALT as the first
             raise bad_file(
@@ -59,16 +60,18 @@ def read(path: Path, hard_calls: bool) -> Panel:
                 f"lists one ALT for {markers[number]}, but {path.name} has calls of more; it is "
                 "cut short, edited or of another cohort, so copy it again",
             )
-    with_dosages = (types & _DOSAGES > 0) & (not hard_calls)
+    if records:
+        return people.with_slabs(_decoded_slabs(records, markers))
+    with_dosages = (types & DOSAGES > 0) & (not hard_calls)
     return people.with_slabs(_slabs(open_reader, markers, len(samples), with_dosages))
 
 
 def _refuse_other_counts(path: Path, pvar: Path, markers: int, psam: Path, samples: int) -> None:
     with path.open("rb") as file:
-        start = file.read(_HEADER.size)
-    if len(start) < _HEADER.size or not start.startswith(bed.MAGIC[:2]):
+        start = file.read(HEADER.size)
+    if len(start) < HEADER.size or not start.startswith(bed.MAGIC[:2]):
         raise bad_file(path, "is truncated, or is not a .pgen file")
-    _, its_markers, its_samples, _ = _HEADER.unpack(start)
+    _, its_markers, its_samples, _ = HEADER.unpack(start)
     for listed, what, count, its in (
         (pvar, "markers", markers, its_markers),
         (psam, "samples", samples, its_samples),
@@ -80,24 +83,33 @@ def _refuse_other_counts(path: Path, pvar: Path, markers: int, psam: Path, sampl
 
 def _record_types(path: Path) -> NDArray[np.uint8]:
     """What each marker's record holds, which pgenlib does not show."""
+    if records := pgen_records.read_index(path):
+        return records.types
     with path.open("rb") as file:
-        mode, markers, _, form = _HEADER.unpack(file.read(_HEADER.size))
-        if mode != 0x10 or form & 8:  # not the usual index, with the types
-            return np.full(markers, 0 if mode == _ONLY_CALLS else _DOSAGES, np.uint8)
-        file.seek(8 * -(-markers // _BLOCK_MARKERS), io.SEEK_CUR)
-        blocks = []
-        for start in range(0, markers, _BLOCK_MARKERS):
-            count = min(_BLOCK_MARKERS, markers - start)
-            types = np.frombuffer(file.read(count if form & 4 else -(-count // 2)), np.uint8)
-            blocks.append(types if form & 4 else np.column_stack([types & 15, types >> 4]).ravel()[:count])
-            lengths, allele_counts = count * (1 + (form & 3)), count * (form >> 4 & 3)
-            provisional_flags = -(-count // 8) if form >> 6 == 3 else 0
-            file.seek(lengths + allele_counts + provisional_flags, io.SEEK_CUR)
-    return np.concatenate(blocks)
+        mode, markers, _, _ = HEADER.unpack(file.read(HEADER.size))
+    return np.full(markers, 0 if mode == _ONLY_CALLS else DOSAGES, np.uint8)
+
+
+def _flaws(markers: list[Marker]) -> dict[int, Flaw]:
+    return {
+        row: "negative_position" if marker.position < 0 else "multi_allelic"
+        for row, marker in enumerate(markers)
+        if marker.position < 0 or "," in marker.counted
+    }
+
+
+def _decoded_slabs(records: Records, markers: list[Marker]) -> Generator[Slab, None, None]:
+    step = slab_markers(width := row_bytes(records.samples))
+
+    def read_slab(start: int) -> Slab:
+        numbers = start + np.arange(len(some := markers[start : start + step]))
+        return Slab(some, records.read(numbers, 0, records.samples), _flaws(some), (records.read, numbers))
+
+    return in_order(read_slab, range(0, len(markers), step), threads_for(3 * step * width))
 
 
 def _slabs(
-    open_reader: Callable[[], pgenlib.PgenReader],
+    open_reader: Callable[[], Any],
     markers: list[Marker],
     samples: int,
     with_dosages: NDArray[np.bool_],
@@ -110,11 +122,7 @@ def _slabs(
         some = markers[start : start + step]
         calls, dosages = own.calls[: len(some)], np.empty((1, samples), np.float32)
         own.reader.read_range(start, start + len(some), calls)
-        flaws: dict[int, Flaw] = {
-            row: "negative_position" if marker.position < 0 else "multi_allelic"
-            for row, marker in enumerate(some)
-            if marker.position < 0 or "," in marker.counted
-        }
+        flaws = _flaws(some)
         # Hard calls are dosages that plink2 has rounded, so only the dosages show the fractions.
         for row in set(np.flatnonzero(with_dosages[start : start + step]).tolist()) - flaws.keys():
             own.reader.read_dosages(start + row, dosages[0])

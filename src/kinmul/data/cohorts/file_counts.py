@@ -1,4 +1,4 @@
-"""Counts the calls of .bed files marker by marker, as they lie, so that nothing is transposed or copied."""
+"""Counts the calls of .bed and .pgen files marker by marker, so that nothing is transposed or copied."""
 
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import product
@@ -10,9 +10,8 @@ from kinmul.arithmetic.kernel import Packed
 from kinmul.data import tallies
 from kinmul.data.chunks import row_bytes
 from kinmul.data.cohorts.view import Numbers
-from kinmul.data.formats import bed
 from kinmul.data.packing import MISSING, count_by_sample, pack
-from kinmul.data.panel import SLAB_BYTES, Slab, Versions
+from kinmul.data.panel import SLAB_BYTES, RowReader, Slab, Versions
 from kinmul.data.threads import in_order, threads_for
 
 _UNKNOWN = -1
@@ -20,19 +19,19 @@ _UNKNOWN = -1
 _STRIPE, _RUN, _READ = 1 << 16, 2040, 255
 
 
-class BedCounts:
+class FileCounts:
     def __init__(self, paths: Sequence[Path], slabs: Iterable[Slab], samples: int, rows: Numbers) -> None:
         """Goes through the slabs, which checks the files, and counts them over `rows` on the way."""
-        self._paths, self._samples = [path.absolute() for path in paths], samples
-        self._versions, counter = Versions(self._paths), _Counter(samples, rows)
-
-        def count(slab: Slab) -> Numbers:
-            """For each marker, the number of its file, its byte in that, and its counts."""
-            assert slab.place
-            files = np.full(len(slab.markers), paths.index(slab.place[0]))
-            return np.column_stack([files, slab.place[1], counter(slab.calls)])
-
-        found = np.concatenate([np.empty((0, 6), np.int64), *in_order(count, slabs, _threads())])
+        self._versions, counter = Versions(path.absolute() for path in paths), _Counter(samples, rows)
+        # A row of a .pgen file can only be read whole.
+        self._stripe = _STRIPE if all(path.suffix == ".bed" for path in paths) else max(_STRIPE, samples)
+        numbers: dict[RowReader, int] = {}
+        parts = [np.empty((0, 6), np.int64)]  # for each marker: its file's number, its place, its counts
+        for place, counts in in_order(lambda slab: (slab.place, counter(slab.calls)), slabs, _threads()):
+            assert place
+            files = np.full(len(counts), numbers.setdefault(place[0], len(numbers)))
+            parts.append(np.column_stack([files, place[1], counts]))
+        self._readers, self._samples, found = list(numbers), samples, np.concatenate(parts)
         self._files, self._offsets, self.markers = found[:, 0], found[:, 1], len(found)
         self._counts = {rows.tobytes(): found[:, 2:]}
 
@@ -49,10 +48,12 @@ class BedCounts:
         return counts[columns]
 
     def tally(self, rows: Numbers, weights: tallies.Weights) -> Numbers:
+        stripe, step = self._stripe, min(_READ, 1 + 2 * _READ * _STRIPE // self._stripe)
+
         def tally_part(part: tuple[tuple[int, Numbers], int]) -> tuple[int, int, tallies.Tally]:
             (number, run), top = part
-            found = np.zeros((min(_STRIPE, self._samples - top), 3), np.int64)
-            for markers in self._runs(run, _READ):
+            found = np.zeros((min(stripe, self._samples - top), 3), np.int64)
+            for markers in self._runs(run, step):
                 tallies.add_columns(self._read(markers, top, len(found)), weights[number, markers], found)
             return number, top, found
 
@@ -61,10 +62,12 @@ class BedCounts:
             for number, each in enumerate(weights)
             for run in self._runs(np.flatnonzero(each != tallies.SKIPPED), _RUN)
         ]
-        tops = (np.flatnonzero(np.bincount(rows // _STRIPE)) * _STRIPE).tolist()
+        tops = (np.flatnonzero(np.bincount(rows // stripe)) * stripe).tolist()
         total = np.zeros((len(weights), self._samples, 3), np.int64)
-        for number, top, found in in_order(tally_part, product(runs, tops), _threads()):
-            total[number, top : top + _STRIPE] += found
+        for number, top, found in in_order(
+            tally_part, product(runs, tops), threads_for(2 * step * row_bytes(stripe) + 24 * stripe)
+        ):
+            total[number, top : top + stripe] += found
         self._versions.refuse_change()
         return total[:, rows]
 
@@ -74,8 +77,7 @@ class BedCounts:
             yield from (run[first : first + most] for first in range(0, len(run), most))
 
     def _read(self, markers: Numbers, top: int, samples: int) -> Packed:
-        path = self._paths[self._files[markers[0]]]
-        return bed.read_calls(path, self._offsets[markers] + top // 4, row_bytes(samples))
+        return self._readers[int(self._files[markers[0]])](self._offsets[markers], top, samples)
 
 
 class _Counter:
