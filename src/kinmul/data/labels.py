@@ -7,7 +7,7 @@ from functools import cache, partial
 from itertools import chain
 from typing import NamedTuple
 
-from kinmul.data.id_blocks import take
+from kinmul.data.id_blocks import in_parts, take
 from kinmul.errors import Refused
 
 UNKNOWN_ALLELE = "."
@@ -114,8 +114,8 @@ def is_utf8(text: str) -> bool:
 
 def refuse_control_characters(*lists: Iterable[str] | None) -> None:
     """A tab or a line break in a label would forge columns and rows in the files that it is written to."""
-    for labels in filter(None, lists):
-        if label := next(filter(_CONTROL.search, labels), None):
+    for some in in_parts(chain.from_iterable(filter(None, lists)), 4096):
+        if not "".join(some).isprintable() and (label := next(filter(_CONTROL.search, some), None)):
             raise Refused(
                 "bad-input",
                 f"the label {label[:60]!r} has a tab, a line break or another control character; correct it, "

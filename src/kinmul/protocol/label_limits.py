@@ -4,6 +4,7 @@ import zlib
 
 from kinmul.errors import Refused
 from kinmul.protocol import models
+from kinmul.protocol.label_digests import quick_json
 
 LABELS_BYTES = 128 << 20  # the body that completes an upload: about three million markers
 # Compressed. They pass through the event loop on their way to and from the ledger.
@@ -12,7 +13,7 @@ LEVEL = 1  # of zlib
 
 
 def refuse_too_large(labels: models.Labels) -> None:
-    text = labels.model_dump_json().encode()
+    text = quick_json(labels)
     refuse_above(LABELS_BYTES, len(text), "as JSON")
     if len(text) > PACKED_BYTES:
         refuse_above(PACKED_BYTES, len(zlib.compress(text, LEVEL)), "compressed")

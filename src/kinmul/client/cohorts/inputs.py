@@ -1,6 +1,7 @@
 """Opens the one or two inputs of a product."""
 
 import os
+from contextlib import nullcontext
 from dataclasses import replace
 
 from kinmul.client.cohorts.cohort import Cohort
@@ -11,6 +12,7 @@ from kinmul.data.cohorts.name_lists import read_lists, refuse_borrowed_lines
 from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.source import Source
 from kinmul.data.cohorts.sources import Genotypes, read_source
+from kinmul.data.formats.marker_lists import equal_lists_read_once
 
 Input = Genotypes | Cohort
 
@@ -21,7 +23,10 @@ def read_inputs(a: Input, b: Input | None, reading: Reading) -> list[Source]:
     each = replace(read_lists(reading).by_calls(), align=reading.align and len(sides) == 2)
 
     # In turn, since each takes all the cores and much memory. A stored cohort often has a file's markers.
-    read = [side if isinstance(side, Cohort) else read_source(side, each) for side in sides]
+    with (
+        nullcontext() if sum(not isinstance(side, Cohort) for side in sides) < 2 else equal_lists_read_once()
+    ):
+        read = [side if isinstance(side, Cohort) else read_source(side, each) for side in sides]
     likely = next((side.labels.markers for side in read if isinstance(side, Source)), None)
 
     def open_stored(cohort: Cohort) -> Source:

@@ -312,8 +312,10 @@ def remembered_key(source: Source, completion: models.Completion, append_to: str
     key = uuid.uuid4().hex
     import filelock  # only here, since it slows the start of every command
 
-    described = f"{source.samples} {source.markers} {completion.model_dump_json()}{append_to}"
-    fingerprint = chunks.digest(described.encode() + source.packed(0, 64).tobytes())
+    described = f"{source.samples} {source.markers} {append_to}".encode()
+    fingerprint = chunks.digest(
+        described + label_digests.quick_json(completion) + source.packed(0, 64).tobytes()
+    )
     path = Path(os.environ.get("XDG_CACHE_HOME") or "~/.cache", "kinmul", "uploads", fingerprint).expanduser()
     lock = path.with_suffix(".lock")
     with ExitStack() as stack:

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Hashable, Iterator, Sequence
+from operator import itemgetter
 
 from kinmul.data.labels import UNNAMED, Marker, SourceLabels, spelling
 from kinmul.errors import Refused
@@ -25,7 +26,7 @@ def refuse_duplicate_ids(name: str, labels: SourceLabels) -> None:
 
 def refuse_repeated_markers(name: str, markers: Sequence[Marker], autosomes: int | None = None) -> None:
     """Two probes for one variant have different names and pass, as they do in PLINK."""
-    if len({marker.name for marker in markers}) == len(markers):
+    if len(set(map(itemgetter(0), markers))) == len(markers):
         return
     known = [marker for marker in markers if marker.position or marker.name != UNNAMED]
     alike = Counter((marker.name, marker.position) for marker in known)  # so that few need be normalised

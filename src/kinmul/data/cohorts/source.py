@@ -1,7 +1,9 @@
 """A cohort as packed rows of genotypes, with its labels and the record of what was done to it."""
 
+import threading
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
+from functools import cached_property
 from typing import Self, TypeVar
 
 import numpy as np
@@ -19,6 +21,7 @@ from kinmul.errors import Refused
 
 T = TypeVar("T")
 _BAND_ROWS, _BAND_CHUNKS = 200, 4
+_COUNTING = threading.RLock()
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -64,7 +67,8 @@ class Source:
         """The packed rows of samples `lo` to `hi`. `hi` may lie past the end."""
         rows = self.read(min(lo, self.samples), min(hi, self.samples))
         if self.missing == "refuse" and count_missing(rows, self.markers):
-            raise self._refuse_missing()
+            with _COUNTING:  # every thread finds some, and one pass over the cohort serves them all
+                raise refuse_missing(self.name, *self._missing_calls)
         return rows
 
     def spans(self) -> Iterator[tuple[int, int]]:
@@ -135,7 +139,9 @@ class Source:
             report[what] = count if what == "matched" else count + report.get(what, 0)
         return replace(self, steps=self.steps + steps, report=report)
 
-    def _refuse_missing(self) -> Refused:
+    @cached_property
+    def _missing_calls(self) -> tuple[int, str]:
+        """How many there are, and where the first is."""
         counts = {span: count_missing(self.read(*span), self.markers) for span in self.spans()}
         lo, hi = next(span for span, count in counts.items() if count)
         first = int((unpack(self.read(lo, hi), self.markers) == MISSING).argmax())
@@ -143,7 +149,7 @@ class Source:
         where = f"row {row}, column {column}"
         if self.labels.samples and self.labels.markers:
             where = f"sample {self.labels.samples[row]}, marker {self.labels.markers[column].name}"
-        return refuse_missing(self.name, sum(counts.values()), where)
+        return sum(counts.values()), where
 
 
 def refuse_missing(name: str, count: int, first: str) -> Refused:

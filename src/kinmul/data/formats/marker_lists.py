@@ -1,8 +1,9 @@
 """The .bim and .pvar files of PLINK. As in plink2, either may have the form of the other."""
 
 import re
-from collections.abc import Iterable
-from contextlib import suppress
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager, suppress
+from contextvars import ContextVar
 from itertools import chain
 from operator import itemgetter
 from pathlib import Path
@@ -10,11 +11,22 @@ from pathlib import Path
 from kinmul.data.formats.sample_lists import is_value
 from kinmul.data.labels import Marker, is_utf8
 from kinmul.data.panel import bad_file, markers_from
-from kinmul.data.text import NOT_UTF8, Uneven, are_counts, even_columns, position_of, read_text, split
+from kinmul.data.text import (
+    NOT_UTF8,
+    Uneven,
+    are_counts,
+    even_columns,
+    naming_damage,
+    position_of,
+    read_text,
+    split,
+)
 
 _USED = ("ID", "#CHROM", "POS", "ALT", "REF")  # in the order of a Marker's fields
 _BIM = ["#CHROM", "ID", "CM", "POS", "ALT", "REF"]
 _FLOAT = re.compile(r"[0-9]{1,2}\.0")  # a chromosome, as pandas writes a column that had a gap
+_REMEMBERED_BYTES = 24 << 20  # of lists, whose markers may mostly be left out and then only take memory
+_parsed: ContextVar[dict[bytes, list[Marker]]] = ContextVar("parsed")
 
 Lines = Iterable[tuple[int, str]]
 
@@ -28,7 +40,28 @@ def read_markers(plain: Path) -> tuple[Path, list[Marker]]:
     return paths[0], markers
 
 
+@contextmanager
+def equal_lists_read_once() -> Iterator[None]:
+    """Within this, a list is not parsed if an earlier one had the same bytes, as two cohorts' often have."""
+    before = _parsed.set({})
+    try:
+        yield
+    finally:
+        _parsed.reset(before)
+
+
 def _read(path: Path) -> list[Marker]:
+    if (parsed := _parsed.get(None)) is None:
+        return _parse(path)
+    with naming_damage(path), path.open("rb") as file:
+        text = file.read(_REMEMBERED_BYTES + 1)
+    markers = parsed.get(text) or _parse(path)
+    if len(text) + sum(map(len, parsed)) <= _REMEMBERED_BYTES:
+        parsed[text] = markers
+    return markers
+
+
+def _parse(path: Path) -> list[Marker]:
     lines, heading = read_text(path, "surrogateescape"), None  # comments and INFO may be in any encoding
     while (first := next(lines, None)) and first[1].lstrip().startswith("#"):
         heading = fields if (fields := split(first[1]))[0] == "#CHROM" else heading
