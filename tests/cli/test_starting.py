@@ -15,4 +15,4 @@ print(*sys.modules)
 def test_slow_packages_are_left_for_later():
     imported = set(subprocess.check_output([sys.executable, "-c", LISTING], text=True).split())
     assert "kinmul.client.job" in imported
-    assert not imported & {"numcodecs", "rich", "zarr", "pandas", "aiohttp", "numpy.ma"}
+    assert not imported & {"numcodecs", "rich", "zarr", "pandas", "aiohttp", "asyncio", "numpy.ma"}

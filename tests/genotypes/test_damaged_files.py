@@ -19,7 +19,7 @@ from zarr.codecs import BloscCodec
 from kinmul.data.cohorts.files import open_panel
 from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.sources import open_source
-from kinmul.data.formats import isolated
+from kinmul.data.formats import isolated, pgen_records
 from kinmul.errors import Refused
 from tests.cluster import command_line
 from tests.genotypes.writers import SUFFIXES, codes, study, write, write_pgen_labels
@@ -153,6 +153,7 @@ def test_a_cut_zarr_chunk_is_refused(layout, chunk, kept, tmp_path):
 
 @pytest.mark.parametrize(("blow", "why"), [(signal.SIGKILL, "crashed"), (signal.SIGSTOP, "stuck")])
 def test_a_reader_that_dies_or_hangs_is_a_refusal_and_leaves_no_process(blow, why, tmp_path, monkeypatch):
+    monkeypatch.setattr(pgen_records, "decodable", lambda *_: None)  # as if it had dosages
     panel = open_panel(write(study(1000, 5000), tmp_path / "a.pgen"), Reading())  # more than is read ahead
     (reader,) = (child for child in psutil.Process().children() if isolated.__name__ in command_line(child))
     reader.send_signal(blow)

@@ -6,7 +6,6 @@ retries are paid for from token buckets that successes refill, so failure alone 
 journal/one-retry-policy.md has the measurements.
 """
 
-import asyncio
 import logging
 import math
 import queue
@@ -17,9 +16,12 @@ from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
 from concurrent.futures import Future
 from dataclasses import dataclass
-from typing import TypeVar
+from typing import TYPE_CHECKING, TypeVar
 
 from kinmul.errors import Unavailable
+
+if TYPE_CHECKING:
+    import asyncio
 
 T = TypeVar("T")
 
@@ -139,7 +141,8 @@ class Policy:
         self._min_delay_s, self._cool_down_s = min_delay_s, cool_down_s
         self._latencies: deque[float] = deque(maxlen=HISTORY)
         self._failed_at: dict[str, float] = {}
-        self._task_slots, self._thread_slots = asyncio.Semaphore(in_flight), threading.Semaphore(in_flight)
+        self._in_flight, self._thread_slots = in_flight, threading.Semaphore(in_flight)
+        self._task_slots: asyncio.Semaphore | None = None
 
     def cool_down(self, endpoint: str) -> None:
         self._failed_at[endpoint] = time.monotonic()
@@ -185,6 +188,9 @@ class Policy:
         A silent attempt stays open, and is retried after half the timeout. That falls to `silence_s` while
         other requests are answered in under half of that time.
         """
+        import asyncio  # only here, since a client uses threads and should start quickly
+
+        self._task_slots = self._task_slots or asyncio.Semaphore(self._in_flight)
         request = _Request(self, endpoints, timeout_s, silence_s=silence_s)
         tasks: dict[asyncio.Future[T], Attempt] = {}
         async with self._task_slots:

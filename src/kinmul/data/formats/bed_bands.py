@@ -29,6 +29,7 @@ MOST_BANDS = 128  # of files beyond 8 GiB, whose scratch file would be far harde
 LEAST_READ_BYTES = 512  # with less, the system calls cost more than a scratch file does
 SLOWEST_READ_S = 20e-6  # a read from the system's cache takes 1 µs, and one from a disk at least 50
 _KEPT_BANDS = 3  # the chunks that are under way lie in two, and one is read ahead
+_THREADS = 8  # which read 1 GB/s. More only compete for the file and the interpreter with those that send
 _STEP = 2048  # markers that one thread reads and turns at a time
 
 
@@ -111,7 +112,7 @@ class Bands:
             out = band[:, markers.start // 4 : row_bytes(markers.stop)]
             transpose(self._read(markers, top, len(band)), len(band), out)
 
-        list(in_order(fill, self._groups(_STEP), threads_for(_STEP * row_bytes(len(band)))))
+        list(in_order(fill, self._groups(_STEP), min(_THREADS, threads_for(_STEP * row_bytes(len(band))))))
         self._versions.refuse_change()
         return band
 
