@@ -100,11 +100,13 @@ def read_loadings(prefix: Path) -> Loadings:
     if not path.is_file():
         raise Refused("bad-input", f"{path} does not exist; give the prefix that `kinmul pca` wrote to")
     headings, labels, numbers = read_table(path, _MARKER_HEADINGS, ["FREQ"])
+    if headings and (lacking := [each for each in _MARKER_HEADINGS if each not in headings]):
+        raise Refused("bad-input", f"{path} has no column {lacking[0]}, so its markers cannot be matched")
     try:
         markers = [
             Marker(name, where, position_of(at), *rest) for where, at, name, *rest in filter(None, labels)
         ]
-    except (ValueError, TypeError) as error:
+    except ValueError as error:
         raise Refused(
             "bad-input", f"{path} does not name its markers as `kinmul pca` does: {error}"
         ) from None

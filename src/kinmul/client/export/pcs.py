@@ -62,10 +62,11 @@ class GivenComponents:
         """Columns go by their headings. PLINK 1 and GCTA write none, and then FID and IID come first."""
         check_name(path := Path(name))
         rows = (
-            (at, text.rstrip().split("\t") if "\t" in text else split(text)) for at, text in read_text(path)
+            (at, [each.strip(' "') for each in (text.rstrip().split("\t") if "\t" in text else split(text))])
+            for at, text in read_text(path)
         )
         first = next(rows, (1, []))
-        headings = [each.strip('#"').upper() for each in first[1]]
+        headings = [each.lstrip("#").upper() for each in first[1]]
         if "IID" not in headings:
             headings, rows = ["FID", "IID", *["PC1"] * (len(headings) - 2)], chain([first], rows)  # type: ignore[assignment]
         wanted = [at for at, each in enumerate(headings) if re.fullmatch(r"PC\d+(_AVG)?", each)]

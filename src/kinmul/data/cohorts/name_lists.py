@@ -1,6 +1,7 @@
 """Reads the lists of --keep, --remove, --extract and --exclude, and finds the samples that they name."""
 
 import os
+import re
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import replace
@@ -17,6 +18,7 @@ from kinmul.data.text import read_text, split
 from kinmul.errors import Refused
 
 _NO_FAMILY = "0"  # as PLINK writes it
+_TABLE_MARKS = re.compile('[",;]')  # of what a spreadsheet or R has saved
 _WRITE_ZERO = "write 0 as the FID of each listed sample of a cohort that has no families"
 _WRITE_TAB = "write FID (0 for none), a tab and IID"
 _LIST_OF_IDS = "keep, remove, extract and exclude take a file or a flat list of IDs"
@@ -41,8 +43,27 @@ def find_samples(
         if iid in iids
     }
     found = {row: ids for row, ids in alike.items() if ids in wanted or ids[1:] in wanted}
+    if not found:
+        refuse_table(listed, samples, option)
     _refuse_shared_iids(list(found.values()), wanted, option, path)
     return list(found), len(wanted.difference(found.values(), (ids[1:] for ids in found.values())))
+
+
+def refuse_table(listed: NameList, names: Iterable[str], option: str) -> None:
+    """For a list that has matched none of the names. Refuses it if its quotes or separators are to blame.
+
+    Such a list removes nobody, although it was meant to.
+    """
+    marked = [text for text in listed.texts if _TABLE_MARKS.search(text)]
+    if 2 * len(marked) <= len(listed.texts):
+        return
+    lines = {field: text for text in marked for field in split(_TABLE_MARKS.sub(" ", text))}
+    if name := next(filter(lines.__contains__, names), None):
+        raise bad_file(
+            listed.file or "",
+            f"--{option} does not find {name} in the line {lines[name][:60]!r}; save the list with tabs or "
+            "spaces between its fields, and without quotes (in R, with `quote = FALSE, row.names = FALSE`)",
+        )
 
 
 def mostly_not_found(sources: Sequence[Source], reading: Reading) -> Iterator[str]:
@@ -150,8 +171,11 @@ def _id(name: object) -> str:
 
 def _lines(path: Path) -> Iterator[tuple[list[str], str]]:
     columns = None
-    for _, text in read_text(path):
-        if (fields := split(text))[0] == "#IID":  # a .psam without families, whose second column is not an ID
+    for number, (_, text) in enumerate(read_text(path)):
+        fields = split(text)
+        if not number and re.match(r"IID\s+#?FID\b", text, re.IGNORECASE):
+            raise bad_file(path, "has its IID before its FID; exchange the two columns")
+        if fields[0] == "#IID":  # a .psam without families, whose second column is not an ID
             columns = 1
         elif not fields[0].startswith("#"):
             yield fields[:columns], "\t".join(text.split("\t")[:columns])

@@ -15,7 +15,7 @@ from kinmul.data.cohorts import duplicates
 from kinmul.data.cohorts.chromosomes import Choice
 from kinmul.data.cohorts.file_counts import FileCounts
 from kinmul.data.cohorts.files import can_be_reread, open_panel
-from kinmul.data.cohorts.name_lists import find_samples, listed_in
+from kinmul.data.cohorts.name_lists import find_samples, listed_in, refuse_table
 from kinmul.data.cohorts.reading import LISTS, Reading
 from kinmul.data.cohorts.view import Numbers
 from kinmul.data.formats import bed_bands
@@ -163,6 +163,8 @@ class Selection:
 
     def refuse_losses(self, name: str) -> None:
         kept, dropped = len(self.markers), unusable(self.left_out)
+        if (listed_out := self._lists["exclude"]) and not self.left_out["dropped_excluded"]:
+            refuse_table(listed_out, map(itemgetter(0), self.markers), "exclude")
         if self._extract is not None:
             # A list may be much longer than the file or much shorter, so compare with the shorter.
             found = (

@@ -47,6 +47,8 @@ def read_samples(path: Path) -> People:
             return _people(names, _without_comments(even_columns(path, first[0], width, used)))
     rows = _rows(path, chain([first], lines), heading, width)
     if _is_heading(fields, [] if heading else rows[1:]):
+        if '"' in first[1]:
+            raise bad_file(path, "has quotes; write it without them (in R, with `quote = FALSE`)")
         raise bad_file(
             path,
             f"line {first[0]:,} ({' '.join(fields)[:60]!r}) looks like headings, not like a sample; "
