@@ -21,7 +21,7 @@ from kinmul.client.tiles.manifests import fetch_outline
 from kinmul.client.tiles.stored import StoredResult, keep_ids
 from kinmul.client.transport.service import ServiceConnection, path_of
 from kinmul.errors import Corrupt, JobFailed, KinmulError, Unavailable
-from kinmul.protocol import models
+from kinmul.protocol import bundles, models
 from kinmul.protocol.outcomes import Outcome
 
 # A long poll is kept short: until it is over, a frozen coordinator looks just like a waiting one.
@@ -49,6 +49,13 @@ ResultT = TypeVar(
     default=Table | SparseTable | Pairs | RelationshipMatrix | SparseRelationshipMatrix,
     covariant=True,
 )
+
+
+def prepare_for_results() -> None:
+    """Loads and builds what the first result of a process needs, which takes longer than a small job does."""
+    storage.blosc()
+    for model in models.JobInfo, Outcome, bundles.Asked, bundles.Listing:
+        model.model_rebuild()
 
 
 class Job(Generic[ResultT]):

@@ -16,7 +16,7 @@ from kinmul.client.cohorts.deriving import StoredSource
 from kinmul.client.cohorts.inputs import Input, read_inputs
 from kinmul.client.cohorts.lookups import spread
 from kinmul.client.connection import Client
-from kinmul.client.job import Job, ResultT
+from kinmul.client.job import Job, ResultT, prepare_for_results
 from kinmul.client.results.grm import RelationshipMatrix, SparseRelationshipMatrix
 from kinmul.client.results.pairs import Pairs
 from kinmul.client.results.sparse import SparseTable
@@ -269,6 +269,8 @@ def _upload(
             done[side] = chunks
             if progress:
                 progress(sum(done), total)
+            if sum(done) == total:  # now this process only waits for the service
+                helper.submit(prepare_for_results)
 
         try:
             if markers_of:
@@ -284,7 +286,7 @@ def _upload(
             uploaded.append(cohort)
         return cohort
 
-    helper = ThreadPoolExecutor(1)
+    helper = ThreadPoolExecutor(2)
     with monitor.uploading(*sources) as progress:
         try:
             second = helper.map(upload, range(1, len(sources)))
@@ -293,7 +295,7 @@ def _upload(
             failures.append(error)
             raise failures[0] from failures[0].__cause__
         finally:
-            helper.shutdown(wait=bool(failures) and isinstance(failures[0], Refused))
+            helper.shutdown(wait=not failures or isinstance(failures[0], Refused))
 
 
 def resolve(client: Client, named: Input) -> Input:

@@ -45,6 +45,11 @@ class _Notes(msgspec.Struct):
     steps: list[dict[str, Any]] = []
 
 
+class _Places(msgspec.Struct):
+    chromosomes: list[str] | None = None
+    positions: list[int] | None = None
+
+
 class PackedMarkers(NamedTuple):
     digests: dict[str, str]  # empty if the cohort has no marker labels
     packed: bytes
@@ -53,7 +58,7 @@ class PackedMarkers(NamedTuple):
 def pack_markers(markers: models.Markers, count: int) -> PackedMarkers:
     _check_lengths(dict(markers), count, "markers")
     refuse_control_characters(*(entries for name, entries in markers if name != "positions"))
-    text = _as_json(markers)
+    text = label_digests.quick_json(markers)
     return PackedMarkers(label_digests.of_markers(markers, text), zlib.compress(text, label_limits.LEVEL))
 
 
@@ -93,7 +98,7 @@ def with_ids_in_blocks(packed: PackedLabels, digest: str, families: bool) -> Pac
     return PackedLabels(digests, zlib.compress(text, label_limits.LEVEL), packed.marker_labels)
 
 
-def _as_json(part: models.Labels | models.Markers, **chosen: Any) -> bytes:
+def _as_json(part: models.Labels, **chosen: Any) -> bytes:
     try:
         return part.model_dump_json(**chosen).encode()
     except PydanticSerializationError:
@@ -149,7 +154,8 @@ def differences(a: PackedLabels, b: PackedLabels) -> str | None:
 
 def not_autosomal(packed: PackedLabels) -> int:
     """How many markers lie on X, Y or MT. Refuses a cohort in which 23, 24 or 26 may be autosomes."""
-    markers, census, declared = _markers(packed), species.Census(), declared_autosomes(packed)
+    markers = msgspec.json.decode(zlib.decompress(packed.marker_labels), type=_Places)
+    census, declared = species.Census(), declared_autosomes(packed)
     census.add(zip(markers.chromosomes or (), markers.positions or repeat(0), strict=False))
     if not declared and species.NUMBERED & census.counts.keys():
         census.require_human("the cohort")
