@@ -76,6 +76,7 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [Reading files that are stored marker by marker](reading-marker-major-files.md)
 - [VCF and BCF on all cores, and patterns without quotes](vcf-on-all-cores.md)
 - [Reading files near their floor](reading-near-the-floor.md)
+- [What a small command waits for, and decoding pgen](small-commands.md)
 
 ## Uploads and downloads
 

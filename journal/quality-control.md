@@ -25,7 +25,7 @@ Counts of each marker existed. What was lacking is, for each sample, its heteroz
 With floats, the sum would have depended on how the markers were divided. The price is an error of about 10⁻⁹ in E(HOM).
 
 A `.bed` lies marker by marker, and the rest of kinmul wants it sample by sample. For a million samples that takes a scratch file as large as the cohort. So `View`, which stored cohorts had in all but name, now also stands for `.bed` files that are counted where they lie.
-Other formats still go through rows. That is why a `.pgen` is slow here.
+Other formats went through rows, which is why a `.pgen` is slow here. [It is now counted like a bed](small-commands.md).
 
 The weights of over 750,000 markers did not fit a request's 4 MiB. That was found by reading the limit, not by a test, and the client now halves such a request.
 
