@@ -159,3 +159,8 @@ Every answer was right. [R1](bugs/R1-small-jobs-were-slow-after-a-power-cut-of-3
 | a square that grows by four bands | 0.39 | 0.38 | 0.31 |
 
 Z order made a simulated coded job of 64 stripes 1.14 times as long as an uncoded one, beyond the test's 1.10. The thick square leaves small regions as they were, and stays.
+
+## The fifth run's questions
+
+The number has been taken only with 70 jobs a phase. What is it with 200, on traffic of a new seed, and with a slow store node and a lost rack together?
+Then on 1,000 workers: the headline, an append and lookups in that million, and whether the fourth run's three fixes hold.
