@@ -2,7 +2,7 @@ PYTHON ?= python3
 BIN := .venv/bin
 # Or the kernel is built by whichever compiler built Python, which may not be here.
 export CC
-# Most tests start a cluster of their own, so each gets nearly three cores. A third as many processes again
+# Most tests start a cluster of their own, so each gets nearly three cores. A quarter as many processes again
 # run the files that only compute (tests/order.py).
 TEST_JOBS ?= $(shell $(PYTHON) -c "import os; print(max(1, min(12, len(os.sched_getaffinity(0)) * 3 // 8)))")
 # Each process imports all the tests, which takes some ten seconds of CPU.
@@ -31,7 +31,7 @@ test: install
 	PYTHONDONTWRITEBYTECODE= $(BIN)/pytest --collect-only >/dev/null &
 	$(BIN)/pytest -m whole_machine $$(grep -rl --include="test_*.py" mark.whole_machine tests)
 	$(BIN)/pytest -m "not whole_machine" --times \
-		-n $$(($(TEST_JOBS) + $(TEST_JOBS) / 3)) --clusters $(TEST_JOBS) --no-loadscope-reorder
+		-n $$(($(TEST_JOBS) + $(TEST_JOBS) / 4)) --clusters $(TEST_JOBS) --no-loadscope-reorder
 
 # One test many times, side by side: make stress T="tests/api/test_restarts.py -k frozen"
 RUNS ?= 25

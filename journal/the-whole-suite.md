@@ -72,3 +72,38 @@ The machine was less busy for the second column. The long files now also start i
 Ray's own timeouts take a minute in each of two tests of `ops/test_rejoining.py`, and were left alone.
 
 The tests of hedging counted attempts against delays of 1 to 100 ms. Those on an event loop now run in simulated time (`tests/net/clock.py`).
+
+## After it had grown to 26 minutes
+
+CI must take under 30 minutes, and the aim was 20. **That was missed.** `make test` now prints each long file's time and the machine's load. One run of `.ci/run` each, on 32 cores, with some other work beside it:
+
+| | tests | install, lint and the 300 workers | the rest | in all | most threads |
+| --- | --- | --- | --- | --- | --- |
+| 12 processes | 6,716 | 175 s | 1,382 s | 1,557 s | 18,291 |
+| 12, and 4 that only compute | 6,884 | 159 s | 1,412 s | 1,571 s | 19,480 |
+
+**The wrong guess** was that the suite mostly waits for timers, as it once did, so that files which only compute could run beside the clusters for nothing. They held 2,740 s of the twelve places, which promised 230 s.
+But the machine was 98% busy in minutes 2 to 4, and about 80% until the tail. The other files added up to 15,400 s; they had probably slowed down, and there were more of them. The run used about 1,070 s of the whole machine,
+so **no order of files can bring it much under 20.5 minutes**. More clusters at once would starve the tests of leases, and were not tried.
+
+| change | its own gain |
+| --- | --- |
+| `client/test_lookups.py` drew 139 million calls when it was imported | 15 of the 33 CPU-seconds that each process took to collect |
+| with that, the tests are compiled once, beside the 300 workers | the first test begins after 19 s, not 32 |
+| the lint runs beside the 300 workers, whose run collects one file | 16 s |
+| further processes for files that compute | none shown. There are now three, and the simulator's four processes start after the busiest minutes |
+| the order follows the measured times: `engine/test_own_ray.py` (236 s) began at 1,167 s, and ended alone | about 60 s in a replay of those times; not measured in a run |
+
+What is left is to use less CPU. Fixtures took 3,730 s, mostly to start and stop clusters: 20 to 25 s each, of which the stop is about 5. Files that strike nothing could share one, and the stop could be a kill.
+Neither was tried, since either changes the set-up of a hundred files and needs several whole runs. `check/test_mutants.py` takes 631 s, the safeguards 650 s and `store/test_catching_up.py` 872 s.
+
+**As an ordinary user**, with Debian's Python in a fresh clone, the install, the collection and about 310 tests that might need root passed, and 30 were skipped with their reasons: root, or MinIO.
+Four more were skipped with the advice to install PgBouncer, which was there, but in `/usr/sbin`. They now run.
+
+## One oracle for both history tests
+
+`tests/history` and `tests/blackbox` each had their own formulas, names for failed calls, plain HTTP, paging and filling of disks. The first now uses the second's. Before the change, the two sets of formulas agreed on 192 lists of pairs, 100 filters and
+16 matrices. The shared one takes 1.7 times the CPU for pairs, since it counts them all. The history's checker also imported kinmul, through its recorder; `history/test_truth.py` now holds both checkers to numpy.
+
+**They are still not one harness.** Each has its own load, record, checker and handling of nodes. The black box needs root and one machine, while the history runs as any user and against separate machines.
+Merging the loads would change the workload of every fault test that uses one.
