@@ -164,7 +164,7 @@ Paths are under `tests/`. A reviewing model that had not written them found the 
 | what was lost | what holds it now |
 | --- | --- |
 | `history/unarchived.py` wanted at most the empty tiles archived, and not exactly those | Exactly the tiles of wholly empty segments, since a segment is archived as one |
-| nothing is checked twice in calm | `scheduling/test_policies.py`: each tile is checked once and none is decoded, in twelve jobs, and members leave the checks to prompt spares. Which member helps slow spares is no longer asserted: that policy is gone |
+| nothing is checked twice in calm | `scheduling/test_policies.py`: each tile is checked once and none is decoded, in twelve jobs, and members leave the checks to prompt spares. If the spares are slow, each member again helps the one with which it shares a block |
 | a chunk that is spoilt in the store during its upload is sent again | `client/test_failures.py`, before and after its PUT. Like the old test, it undoes the confirmation on arrival. A chunk that is spoilt after its own confirmation is not noticed by the completion, and was not then |
 | `Store.upload_urls` signed neither an empty body nor a final key | `gateway/test_uploading.py`: every URL is a gateway's, copies nothing with an empty body, and replaces no chunk |
 | a packed product that is one bit short | `worker/test_bitpacking.py`: one bit fewer, and one more |

@@ -91,7 +91,7 @@ so **no order of files can bring it much under 20.5 minutes**. More clusters at 
 | `client/test_lookups.py` drew 139 million calls when it was imported | 15 of the 33 CPU-seconds that each process took to collect |
 | with that, the tests are compiled once, beside the 300 workers | the first test begins after 19 s, not 32 |
 | the lint runs beside the 300 workers, whose run collects one file | 16 s |
-| further processes for files that compute | none shown. There are now three, and the simulator's four processes start after the busiest minutes |
+| further processes for files that compute | none shown. There are now three, and the simulator starts after the busiest minutes. Its 2,000 schedules took half of their 400 s on four processes, and now have six |
 | the order follows the measured times: `engine/test_own_ray.py` (236 s) began at 1,167 s, and ended alone | about 60 s in a replay of those times; not measured in a run |
 
 What is left is to use less CPU. Fixtures took 3,730 s, mostly to start and stop clusters: 20 to 25 s each, of which the stop is about 5. Files that strike nothing could share one, and the stop could be a kill.

@@ -366,7 +366,11 @@ def test_members_leave_the_checks_to_prompt_spares():
 def test_idle_members_take_over_the_checks_that_pile_up_on_the_spares():
     world = job(6, timeouts=False)
     slow_down(world.groups[0][4:], 12)
-    assert rounds(world) < 9 and world.begun(Check, world.groups[0][:4])
+    assert rounds(world) < 9
+    grid = world.groups[0][:4]
+    makers = [{task.source.slot for task in world.begun(Check, [worker])} - {4, 5} for worker in grid]
+    # Each helps the member with which it shares a block of B, the larger cohort.
+    assert makers == [{2}, {3}, {0}, {1}]
 
 
 def test_a_last_decoder_can_do_with_replies_that_were_still_being_made():

@@ -25,7 +25,7 @@ from tests.scheduling.simulator import (
 
 
 def test_every_promise_holds_through_two_thousand_schedules():
-    with multiprocessing.get_context("fork").Pool(4) as processes:  # or a quick run ends with this alone
+    with multiprocessing.get_context("fork").Pool(6) as processes:  # or a quick run ends with this alone
         seen = sum(processes.imap(simulate, range(2000), 4), Counter())
     for wanted in (
         "takeover",
