@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import re
 import shutil
 from dataclasses import replace
 from pathlib import Path
@@ -166,6 +167,16 @@ def test_the_matrix_is_twice_the_kinship_in_both_formats(run, here):
         assert (
             "a.grm.mtx is another matrix" in run(f"grm a.bed {OPTIONS} {other} -o a", succeeds=False).stderr
         )
+
+
+def test_a_sparse_matrix_names_the_samples_whose_entries_are_nan_or_chance(client, run):
+    calls = CALLS[:60].copy()
+    calls[3], calls[6, 9:], calls[6, :9] = 3, 3, 1
+    write(replace(study(*calls.shape), calls=calls), Path("few.bed"))
+    named = "markers that vary: s3 (0 calls), s6 (9 calls). Their"
+    assert named in run(f"grm few.bed {OPTIONS} --sparse 0.14 -o few").stderr
+    with pytest.warns(UserWarning, match=re.escape(named)):
+        kinmul.grm("few.bed", client, sparse=0.14, missing="pairwise", method="plink2").save("plain")
 
 
 @pytest.mark.parametrize(("name", "column"), [("a.kin0", 7), ("a.grm.sp", 2)])

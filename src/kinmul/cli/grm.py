@@ -91,7 +91,7 @@ def download_matrix(
     job: Job[RelationshipMatrix | SparseRelationshipMatrix], prefix: Path, format: Format, json: bool
 ) -> None:
     follow(job)
-    matrix = job.result()
+    matrix, caution = job.result(), ""
     paths = matrices.files(
         prefix,
         sparse=isinstance(matrix, SparseRelationshipMatrix),
@@ -99,7 +99,12 @@ def download_matrix(
         method=matrices.method_of(matrix),
     )
     with bar(f"fetch {paths[0].name}") as progress:
-        matrix.save(prefix, format=format, progress=progress)
+        if isinstance(matrix, SparseRelationshipMatrix):
+            caution = matrix._save(prefix, format, progress)
+        else:
+            matrix.save(prefix, format=format, progress=progress)
+    if caution:
+        Terminal().note(caution)
     statement = matrices.statement(matrix)
     answer = {**job.info.model_dump(), "out": paths, "matrix": statement}
     confirm(f"Wrote {', '.join(map(str, paths))}.\n{statement}", answer, json)

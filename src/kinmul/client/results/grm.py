@@ -2,6 +2,7 @@
 
 import json
 import os
+import warnings
 from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
@@ -33,6 +34,8 @@ if TYPE_CHECKING:
 Format = Literal["gcta", "gemma", "saige"]
 
 _BLOCK_ENTRIES = 1 << 23  # that are gathered before they are written, so that each write is long
+_SCATTERS = 4  # strangers' entries scatter by 1 / √markers, and seldom by so many times that
+_NAMED = 10  # samples in a message
 _BUFFER_BYTES = 2 << 20
 _OWN_ENDINGS = {".bin", ".mtx", ".sp", ".txt", ".txt.gz"}  # of the files that hold a matrix, after PREFIX.grm
 _MAIN_ENDINGS = (*sorted(_OWN_ENDINGS), "", ".gz", ".zst")  # GCTA's and plink2's text goes by the .grm.id too
@@ -178,11 +181,37 @@ class SparseRelationshipMatrix(StoredResult):
             format: "saige" writes PREFIX.grm.mtx and .grm.mtx.sampleIDs.txt in place of the first.
             progress: Is called with the number of tiles read, and their total.
         """
+        if caution := self._save(prefix, format, progress):
+            warnings.warn(caution, stacklevel=2)
+
+    def _save(self, prefix: str | os.PathLike[str], format: Format, progress: Progress | None) -> str:
+        """Returns what the user should know of the entries, if anything."""
+
+        def noted(band: NDArray[np.void]) -> NDArray[np.void]:
+            diagonals.append(band[band["row"] == band["column"]])
+            return band
+
+        diagonals: list[NDArray[np.void]] = []
         paths = files(Path(prefix), sparse=True, format=format, method=method_of(self))
         with _drafts(self, paths, self.outline.minimum) as drafts:
-            _write_sparse(self, drafts, format, self._bands(progress))
+            _write_sparse(self, drafts, format, map(noted, self._bands(progress)))
             if pcs.has_model(self):
                 pcs.write(self, drafts[-1])
+        return self._describe_poorly_called(np.concatenate(diagonals))
+
+    def _describe_poorly_called(self, diagonal: NDArray[np.void]) -> str:
+        """Names the samples whose entries are NaN, or reach the cutoff by chance where the others' do not."""
+        calls, cutoff = diagonal["markers"], self.outline.minimum or 0
+        by_chance = (calls * cutoff**2 < _SCATTERS**2) & (calls < np.median(calls) / 2)
+        if not len(poor := diagonal[by_chance | np.isnan(diagonal["value"])]):
+            return ""
+        ids = self.identities()[0]["IID1"]
+        named = ", ".join(f"{ids[each['row']]} ({each['markers']:,} calls)" for each in poor[:_NAMED])
+        more = f", and {len(poor) - _NAMED:,} more" if len(poor) > _NAMED else ""
+        return (
+            f"These samples have too few calls at markers that vary: {named}{more}. Their entries are nan or "
+            "largely chance, which spoils an association test. Leave them out with --mind or --remove."
+        )
 
     def _bands(self, progress: Progress | None) -> Iterator[NDArray[np.void]]:
         if self._is_small:
