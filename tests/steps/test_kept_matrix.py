@@ -114,10 +114,17 @@ class Pool(test_leading.Pool):
         self.before(peer.name, wish)
         return await super().call(peer, wish)
 
-    async def lead(self, absent=()):
+    async def lead(self, absent=(), parts_each=1):
         all_ = test_leading.CREW
         asked = Lead(
-            "j", 1, PLAN, 0, Crew(all_[:2], all_[6:8], (all_[2:4], all_[4:6]), self.machines), (), 0, absent
+            "j",
+            1,
+            PLAN,
+            0,
+            Crew(all_[:2], all_[6:8], (all_[2:4], all_[4:6]) * parts_each, self.machines),
+            (),
+            0,
+            absent,
         )
         own = Address("leader", "own", 0), self.equipment("leader"), self.holders["leader"]
         (leader := test_leading.leading.Leader(asked, *own, self.memory, self)).hear(asked)
@@ -157,6 +164,11 @@ async def test_twins_sum_half_of_their_tiles_each(workers, patient, monkeypatch,
     said = await workers.lead()
     assert not said.accused and TILES == 10  # and both twins sum the last of an odd number
     assert workers.summed == dict.fromkeys(["w2", "w3", "w4", "w5"], 3 * slabs)
+
+
+async def test_a_matrix_may_have_fewer_tiles_than_the_crew_has_twins(workers, patient):
+    """It has if many training samples turn out to have no call."""
+    assert not (await workers.lead(parts_each=TILES)).repeated
 
 
 @pytest.mark.parametrize("drill", ["miscompute", "misread"])

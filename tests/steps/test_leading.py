@@ -12,6 +12,7 @@ from kinmul.data import chunks
 from kinmul.data.packing import pack
 from kinmul.errors import Unavailable
 from kinmul.net.http import HttpServer
+from kinmul.planning.memory import MemoryBudget
 from kinmul.protocol.steps import Ask, Crew, Fetch, Lead, MakeSketch, Slice
 from kinmul.protocol.tasks import Address
 from kinmul.worker.drills import Drill
@@ -66,7 +67,7 @@ class Pool:
     def equipment(self, name):
         drill = self.drills.setdefault(name, Drill())
         threads = {"product_threads": self.threads, "tile_threads": self.threads, "product_gate": Gate(1)}
-        budget = SimpleNamespace(threads=1)
+        budget = MemoryBudget(1 << 30, threads=1)
         return SimpleNamespace(
             name=name, drill=drill, inputs=Chunks(drill), demand=Demand(1), budget=budget, **threads
         )

@@ -161,6 +161,8 @@ class Keep(Message, frozen=True, tag=True):
 
     job: str
     rank: float
+    leader: Address
+    step: int
     part: MatrixPart
     twin: Address | None = None  # who makes it too
     half: int = 0  # with a twin, sum only the even tiles (0) or the odd ones (1)

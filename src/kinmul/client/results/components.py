@@ -139,11 +139,10 @@ class Components(Scores):
         """One coordinator has turned the request into the plan."""
         trains = np.full(self.shape[0], asked.train is None)
         trains[numbers.from_text(asked.train, len(trains)) if asked.train else []] = True
-        every_pair = (
-            msgspec.convert(self.provenance["plan"]["a"], CohortFacts).missing > 0 and not asked.approx
-        )
-        wanted = Pca.of(asked.pcs or COMPONENTS, trains, asked.max_passes or PASSES, every_pair=every_pair)
         planned = msgspec.convert(self.provenance["plan"]["reducer"], Pca)
+        has_missing = msgspec.convert(self.provenance["plan"]["a"], CohortFacts).missing > 0
+        every_pair = has_missing and not asked.approx and planned.version > 1
+        wanted = Pca.of(asked.pcs or COMPONENTS, trains, asked.max_passes or PASSES, every_pair=every_pair)
         if planned != msgspec.structs.replace(wanted, version=planned.version):
             raise Corrupt(
                 f"job {self.outline.job} has other components or training samples than were asked for; "

@@ -93,7 +93,9 @@ class Holder:
         self._require_running()
         match wish:
             case Keep():
-                if _is_lacking(self._parts.get(name := checksum_of(wish.part))):
+                if (name := checksum_of(wish.part)) not in self._parts:
+                    await self._wait_while_passed(name, wish)
+                if _is_lacking(self._parts.get(name)):
                     twin = partial(self._links.call, wish.twin) if wish.twin else None
                     maker = matrix.Maker(self._equipment, wish, self.grant, twin)
                     self._parts[name] = self._start(maker.make(self._memory.allocate))
@@ -144,7 +146,7 @@ class Holder:
             self._computing[key] = self._start(kept())
         return self._replies.get(key) or await _outcome(self._computing[key])
 
-    async def _wait_while_passed(self, key: Hashable, ask: Ask | AskKeeper) -> None:
+    async def _wait_while_passed(self, key: Hashable, ask: Ask | AskKeeper | Keep) -> None:
         self._steps[ask.leader.name] = ask.step, time.monotonic()
         while not self._knows(key) and self._is_passed(ask):
             await asyncio.sleep(ACTIVE_S / 10)
@@ -157,7 +159,7 @@ class Holder:
     def _knows(self, key: Hashable) -> bool:
         return key in self._computing or self._replies.get(key) is not None
 
-    def _is_passed(self, ask: Ask | AskKeeper) -> bool:
+    def _is_passed(self, ask: Ask | AskKeeper | Keep) -> bool:
         """Two leaders are enough, so no work is repeated for another that has fallen far behind them."""
         since = time.monotonic() - ACTIVE_S
         return sum(step > ask.step + FAR_BEHIND and at > since for step, at in self._steps.values()) > 1

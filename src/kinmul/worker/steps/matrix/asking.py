@@ -51,10 +51,12 @@ class Keepers:
         """For the matrix of this step, which must be that of all later ones."""
         self._workers, self._send, self._effort, self._parts = workers, send, effort, list[_Part]()
         self._turns = asyncio.Semaphore(PARTS_AT_ONCE)
+        self._step = 0  # the latest
         frequencies, twins = first.frequencies.astype("<f4").tobytes(), asked.crew.twins
+        twins = twins[: symmetric.tile_count(len(first.samples))]  # samples without calls do not train
         for (rows, tiles), pair in zip(symmetric.divide(len(first.samples), len(twins)), twins, strict=True):
             part = MatrixPart(asked.plan.a, first.samples[rows].astype("<i4").tobytes(), tiles, frequencies)
-            keep, names = Keep(asked.job, asked.rank, part), [each.name for each in pair]
+            keep, names = Keep(asked.job, asked.rank, workers.own, 0, part), [each.name for each in pair]
             self._parts.append(_Part(keep, checksum_of(part), rows, names, list(dict.fromkeys(names))))
 
     async def keep_ready(self) -> None:
@@ -72,7 +74,7 @@ class Keepers:
         await all_of(remind(part, nth) for part in self._parts for nth in range(2))
 
     async def multiply(self, step: MatrixStep, number: int) -> Sums:
-        count, own = len(step.vectors), self._workers.own
+        count, own, self._step = len(step.vectors), self._workers.own, number
         vectors = np.pad(step.vectors.astype("<f4", copy=False), ((0, -count % VECTORS), (0, 0)))
         sums = np.zeros(vectors.shape, np.int64)
 
@@ -179,7 +181,7 @@ class Keepers:
         return None
 
     async def _have_kept(self, part: _Part, name: str) -> None:
-        wish, addresses = part.keep, self._workers.addresses
+        wish, addresses = replace(part.keep, step=self._step), self._workers.addresses
         if name in part.twins and not part.making_s:
             half = part.twins.index(name)
             wish = replace(wish, twin=addresses[part.twins[1 - half]], half=half)

@@ -27,6 +27,8 @@ from kinmul.worker.tasks.context import Equipment
 
 # A keeper does without its twin once a tile of that takes so many times as long as its own, and so much more.
 LATE, LATE_S = 3, 2.0
+# A tile of each twin together take so much for the sums, and for rows and sketches at each marker.
+COUPLE_BYTES, MARKER_BYTES = 12 << 20, 600
 
 Summer = Callable[[SumPairs], Awaitable[Reply]]
 
@@ -55,8 +57,14 @@ class Maker:
                 await on_cores(self._equipment, divide, self._effort)
 
         with self._equipment.demand.working(self._wish.rank):
-            await all_of(fill() for _ in range(self._equipment.budget.threads + 1))
+            await all_of(fill() for _ in range(self._couples_at_once()))
         return part, Reply.of(b"%f" % (time.monotonic() - began), self._effort.cpu_s)
+
+    def _couples_at_once(self) -> int:
+        """Enough to keep the cores busy, as far as the memory for products allows."""
+        budget, markers = self._equipment.budget, min(self._wish.part.cohort.markers, pair_counts.SLAB)
+        room = budget.threads * budget.one_product // (COUPLE_BYTES + MARKER_BYTES * markers)
+        return max(1, min(budget.threads + 1, room))
 
     async def _add_slab(self, totals: dict[int, NDArray[np.int64]], first: int) -> None:
         """To the sums and the counts of a tile of its own, and of one of its twin's."""
