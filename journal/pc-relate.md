@@ -76,6 +76,28 @@ The client runs the three jobs in turn. One job that chains them would spare HTT
 sgkit computed only the upper blocks, in chunks of 4,000 by 4,000. With 5,000 by 2,000 the round had not ended after 190 s, and with 7,500 by 2,500 sgkit died, probably for memory. Better chunks may exist.
 Our pair job alone is over a twentieth of sgkit's time, so the aim needs a faster plain product on AVX2, as well as a regression that overlaps the upload.
 
+## Where one machine's time goes
+
+Three later runs of that case took 12.1, 9.3 and 9.2 s. The median is 11.8 times the speed of sgkit's one run above. KING on the same file took 5.1, 4.5 and 4.4 s, and is the floor, since it has the same upload and product.
+
+| stage | seconds | KING | why |
+| --- | --- | --- | --- |
+| start and upload | 1.7 | 1.7 | |
+| read and match the components and the training list, and upload them | 0.8 | | |
+| the regression | 1.55 | | 1.2 s pass before its first step is checked, for shares and sketches |
+| fetch the model and upload it | 0.35 | | |
+| the pairs | 4.65 | 2.65 | 80 core-seconds against 51 |
+| writing | 0.2 | 0.15 | |
+
+Every worker profiles every band, as a maker and again as a checker. At 0.12 s for 1,024 samples that would be 29 core-seconds, which is the whole difference. So twenty times sgkit, or 5.5 s, needs both
+profiles that are made once and shared, and a regression during the upload. Neither is built.
+
+## Awkward cohorts
+
+A testing model ran `qc`, `pca`, `project`, PC-Relate, both sparse formats and `verify` on ten cohorts: 1, 2 and 5 people, one marker, mostly and only monomorphic markers, one population, 45% missing, duplicates, and clones.
+One thing was wrong. A sparse matrix had `nan` for a sample without calls, and entries of up to 3.7 beside one with two calls, without a word. It now names such samples.
+Neither Debian nor conda-forge has GCTA or SAIGE, so they have still not read our files.
+
 ## Each change by itself
 
 - **Pricing crowded jobs.** The planner took them for one product, so six of ten tiles were called late and repeated. All pairs of 2,000 people on six workers went from 15.3 to 8.5 s.

@@ -1,5 +1,7 @@
 # PCA as plink2 gives it
 
+*The limit of 5,000 samples is lifted by [PCA of the whole matrix](pca-of-the-whole-matrix.md).*
+
 **The problem.** Components were to span those of plink2's exact `--pca` to 10⁻⁴. Two cases missed that, and their limits had been widened: real people with 1% of their calls missing, and inbred lines.
 Both were worse than they looked. We drew 460 small cohorts with a gap after their last component: admixed or inbred, with rare alleles, and with up to 8% missing at random or by batch.
 Against a dense float64 reference, **247 erred by over 10⁻⁴**, some of them wholly. All but 4 of those had missing calls.

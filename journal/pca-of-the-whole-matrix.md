@@ -5,7 +5,7 @@
 
 ## Options
 
-Only the last was built. A share f of the calls is missing, at m markers of n samples.
+Only the last was built, and the others were judged on paper. A share f of the calls is missing, at m markers of n samples.
 
 | option | why not, or why |
 | --- | --- |
@@ -25,3 +25,22 @@ Beyond a pool's room the job is refused, and names `--approx`. Falling back by i
 - A square of 256² is multiplied in a fixed order, and its sums are rounded to 64-bit integers. So the bits depend on neither the parts nor the threads.
 - **These steps are not coded.** A slow keeper slows the job. One that is lost, or lags for as long as its part took to make, is replaced, which takes about twice that time.
   That is why up to 5,000 samples each leader still counts for itself, and searches by coded steps.
+
+## Against plink2
+
+At 5,600 x 20,000, with 1% missing at random and half of the people lacking the same 2%, the sine against plink2's exact `--pca` is **2.2 · 10⁻⁶**. The estimate's is 0.996.
+
+**It costs twice the time.** Seconds from file to file, for 20,000 x 60,000 with 1% missing, on six workers and 32 virtual cores with AVX2. `plink2 --pca approx` had taken 50 to 76 s on such a machine, and was not run again.
+
+| | three runs | start, upload and writing | making K | search |
+| --- | --- | --- | --- | --- |
+| exact | 30.3, 29.1, 28.2 | 3.5 | 19 | 6.3, in 190 steps |
+| `--approx` | 14.7, 13.9, 13.1 | 3.5 | | 10.4, in 380 steps |
+
+So **the aim of five times is missed**: it is about 1.7 for the exact answer, and 3.6 for the estimate.
+
+- **Making K is near its kernel's floor.** On a busy Xeon with AVX2 a tile's sums take 330 to 490 ms, their check 28 to 43, and their counts twice 11 to 17. Summing on both twins would take 1.8 times as long.
+- **The search is bound by its leaders.** Their algebra takes 6 or 7 ms of CPU a step, and lasts 13 to 17. The keepers' products would take 10 ms on all cores, and steps come 34 ms apart.
+- **Packing a thin matrix in the thread that made it** spares one of a step's four changes of thread. `--approx` then took 14.1, 13.1 and 12.6 s, which lies within the noise, so it was dropped. The exact runs above had it too.
+- Doing a small step's algebra and check on the event loop, or both on one thread, was tried on a host so busy that five of six runs timed out. The sixth had no baseline beside it. That question is open.
+- **A wrong guess:** that the kernel's `weighted_product` could make S. It is for small weights, and with 16 bits it took 50 s a tile.
