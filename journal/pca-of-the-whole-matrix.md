@@ -30,6 +30,9 @@ Beyond a pool's room the job is refused, and names `--approx`. Falling back by i
 
 At 5,600 x 20,000, with 1% missing at random and half of the people lacking the same 2%, the sine against plink2's exact `--pca` is **2.2 · 10⁻⁶**. The estimate's is 0.996.
 
+Of 711 small random cohorts that were forced this way, one erred by 1.02 · 10⁻⁴, and no other by over 3.6 · 10⁻⁵. It had 35 inbred samples, and rounding K to float32 alone explained it.
+No residual shows that, so the job now estimates it from the eigenvalues, and fails over 5 · 10⁻⁵. That takes a first eigenvalue about n times the last.
+
 **It costs twice the time.** Seconds from file to file, for 20,000 x 60,000 with 1% missing, on six workers and 32 virtual cores with AVX2. `plink2 --pca approx` had taken 50 to 76 s on such a machine, and was not run again.
 
 | | three runs | start, upload and writing | making K | search |

@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from kinmul.analyses.steps.interface import NoAnswer
 from kinmul.arithmetic.thin import library, symmetric
 from kinmul.data import chunks
 from kinmul.data.packing import pack
@@ -54,11 +55,17 @@ def test_real_people_have_plink2s_exact_components(europeans, tmp_path):  # noqa
     assert_as_plink2(load(europeans, 0.05), tmp_path, Kept())
 
 
-def test_inbred_lines_have_their_weak_components_right():
-    rng, stray = np.random.default_rng(0), populations(900, 2900, missing=0.01)
-    lines = rng.choice(np.array([0, 2], np.uint8), (3, 2900))[rng.integers(3, size=900)]
-    calls = np.where((rng.random(stray.shape) < 0.002) | (stray == 3), stray, lines)
+def inbred(samples, strays, missing):
+    rng, stray = np.random.default_rng(0), populations(samples, 2900, missing=missing)
+    lines = rng.choice(np.array([0, 2], np.uint8), (3, 2900))[rng.integers(3, size=samples)]
+    return np.where((rng.random(stray.shape) < strays) | (stray == 3), stray, lines)
+
+
+def test_inbred_lines_have_their_weak_components_right_or_none():
+    calls = inbred(900, 0.002, 0.01)
     assert sine(run(Kept(), calls).by_sample[:, 1:], exact_components(calls, 10)[1]) < 5e-5
+    with pytest.raises(NoAnswer, match="cannot part it from the next; ask for fewer"):
+        run(Kept(), inbred(100, 0.0005, 0.001))
 
 
 def test_a_product_has_the_same_bits_in_any_parts_and_on_every_path(monkeypatch):

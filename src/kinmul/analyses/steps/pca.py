@@ -159,6 +159,11 @@ class Pca(Analysis, frozen=True, tag="pca"):
             scores = yield from _projected(z, found.loadings, rates)  # as `Projection` will place them
             values, passes = found.pairs.values, passes + found.pairs.passes
         self._require_small_residuals(found)
+        if self.keeps_matrix and found.leaning_by_entries > 2 * DOUBTFUL:
+            raise NoAnswer(
+                f"component {self.components} is {values[0] / values[-1]:,.0f} times weaker than the first, "
+                "and single precision cannot part it from the next; ask for fewer components"
+            )
         scores[:, trains] = found.vectors
         summary = np.array([[count, *values], [passes, *found.residuals]], np.float32)
         return Answer(summary, _with_first(trains, scores), _with_first(frequencies, found.loadings))
@@ -257,6 +262,17 @@ class _Found:
         """
         last, along_next = self.pairs.values[-1], self.residuals[-1] / math.sqrt(self.vectors.shape[1])
         return float(along_next * last / max(self.pairs.gap, lanczos.NOISE * last))
+
+    @property
+    def leaning_by_entries(self) -> float:
+        """As `leaning`, but from rounding the matrix itself to float32, which no residual shows.
+
+        An entry errs by about 2⁻²⁴ / √2 of its size. Eigenvalues that are all but equal are not held against
+        it, since any mixture of their vectors is as good.
+        """
+        values = self.pairs.values
+        entry = math.sqrt(dense.total(values * values) / 2) / self.vectors.shape[1]
+        return float(2.0**-24 * entry / max(self.pairs.gap, values[-1] / 1000))
 
 
 class _Relationships:
