@@ -104,9 +104,14 @@ def test_parts_fit_their_keepers_who_are_on_two_machines(samples, workers, per_m
     assert all(one.machine != other.machine for one, other in twins)
 
 
+def bits(answer):
+    """Hashed, since under CI pytest would take minutes to show how two long strings of bytes differ."""
+    return chunks.digest(answer.tile(0, len(CALLS)).tobytes())
+
+
 @cache
 def expected():
-    return run(ANALYSIS, CALLS).tile(0, len(CALLS)).tobytes()
+    return bits(run(ANALYSIS, CALLS))
 
 
 class Pool(test_leading.Pool):
@@ -135,7 +140,7 @@ class Pool(test_leading.Pool):
         )
         own = Address("leader", "own", 0), self.equipment("leader"), self.holders["leader"]
         (leader := test_leading.leading.Leader(asked, *own, self.memory, self)).hear(asked)
-        assert (await leader.answer()).tile(0, len(CALLS)).tobytes() == expected()
+        assert bits(await leader.answer()) == expected()
         for holder in self.holders.values():
             holder.drop()
         return leader.report()
