@@ -76,6 +76,52 @@ The last is 50 ns an entry, where the Xeon's kernel takes about 10. So twice the
 - **Spreading any small side.** A projection's loadings travel as a small cohort in which "no call" is a digit, so spreading them would have given wrong scores. Now each analysis must ask for it.
 - **Fewer bytes to the checker.** 1.26 an entry is within a sixth of their entropy.
 
+## Why one person took 3.4 s on the pool
+
+[On 1,000 workers](the-number-on-many-machines.md) that was 1.7 s of upload, 0.3 of accepting and 1.3 of computing. We suspected the million's manifest, but reading and writing took 0.14 s together.
+
+**The upload was labels and the store.** One person has 44 kB of calls, and 6 MB of marker labels. The client listed and validated those twice, and wrote them as JSON five times. Accepting read them again for each side.
+A completion may now name a cohort for its markers, and the client does so once their digest has shown them to be the panel's. They are copied, so the upload outlives the panel.
+
+| each by itself; ms on the busy Xeon, with a local store | before | after |
+| --- | --- | --- |
+| naming the panel: the client's lists and JSON for the upload, by profile | about 170 | 0 |
+| naming the panel: the completion | 183 to 247 | 128 to 174 |
+| comparing with the panel's digest, by msgspec and without a model | 92 | 15 |
+| markers that passed the test for X, Y and MT are remembered: accepting | 60 to 75 | 32 to 58 |
+| together: the client's CPU | 420 to 550 | 210 to 270 |
+| *dropped:* aligning with Python's collector paused | 462 | 456 |
+
+On the pool the 6 MB also crossed a link. What is left there is a chain of four writes (chunk, index and two marks), five listings and three reads, each after the last.
+And every sixteenth mark waited for the deletion of the sixteen before it, as did whoever wanted the next. That deletion now runs beside the rounds. It was found by reading, and its gain on Ceph is not measured.
+The chain stays. The comparisons on either side of the chunks' listing are what shows that it came from the right disk, and [the two marks](marks.md) vouch for different things: the chunks, and the ledger's row.
+
+**The computing was the job's owner.** The tasks took 21 CPU-seconds, or 0.03 s of each of 768 workers. `benchmarks.large_pool --parts lookup lookups` takes nearly as long with stand-ins that compute nothing:
+a worker costs three calls, and the profile is flat. So a panel now gets at most 64 groups, unless it needs more to stay in memory.
+
+| 1,000 stand-ins, without deputies; median of three jobs | 128 groups | **64** | 48 | 32 |
+| --- | --- | --- | --- | --- |
+| one person, seconds until done | 0.78, and 0.98 again | 0.73 | 0.62 | 0.44 |
+| its calls, with an idle pool's | 2,430 | 1,550 | 1,340 | 1,180 |
+| 1,000 people | 1.36 | 1.36 | 1.37 | 1.66 |
+
+48 looks better here, but a stand-in's tile of 1,000 people takes about two thirds of a real one's time. Stand-ins fetch nothing, and share one process. Cutting the panel by what is looked up would move it.
+
+## Where a register's time goes
+
+1,000 against 500,000 x 3,552, warm, on six workers without AMX: 24.5 to 25.7 CPU-seconds in the cluster, or 49 ns an entry. The kernel alone took 9.8 in the same minute. So it is still **five times, where two is the aim.**
+
+| by `perf`, of the workers' time | % |
+| --- | --- |
+| the kernel | about 30 |
+| Python, libc and the system, for 392 tiles | 42 |
+| the two screens, in numpy | 12 |
+| packing, unpacking, checksums and Freivalds' pass | 11 |
+
+Even with free screens and packing it would be four times. The rest is paid for each tile, and tiles stay at 512 x 2,560 since memory is planned for one in which every pair passes the screen.
+Twice the kernel needs tiles several times as large that are split when they overflow, and a checker that screens them packed. Neither is built.
+
 ## Left
 
-Parity is most of a lookup's CPU. A checker still sketches the one person in ten trials, which takes as long as the product. Markers are Python objects, and take the client about 0.7 s.
+Parity is most of a lookup's CPU. A checker still sketches the one person in ten trials, which takes as long as the product. Markers are Python objects: at 175,000 they take the client 0.2 s, or about 1 s with `--align`.
+Every worker fetches the small side's index for itself, from six homes.

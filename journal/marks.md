@@ -81,4 +81,4 @@ markers went back with the disks. That is left to the marks.
 ## Cost
 
 Any other change than a new job waits for two listings, one PUT and four calls to the ledger, and completing an upload does so twice. When the store goes away, such requests wait for up to 6 s, once.
-An idle coordinator lists one folder a second. A ledger that has restarted waits up to 20 s for the store. The ledger gains the table `marks`, the bucket some twenty objects, and each coordinator two files that it syncs after every mark.
+Old marks are deleted sixteen at a time, and no change waits for that. An idle coordinator lists one folder a second. A ledger that has restarted waits up to 20 s for the store. The ledger gains the table `marks`, the bucket some twenty objects, and each coordinator two files that it syncs after every mark.

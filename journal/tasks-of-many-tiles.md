@@ -40,7 +40,10 @@ The tests of the scheduler's policies, with their limits unchanged, showed five 
 | regions cut in arrays; and no batch so short that the owner could not keep up | 8,448 | 2,048 | 1.6 s |
 | the planner prices the owner; a decoded tile has one checker; the usual case is told quickly | 6,804 | 2,560 | 0.7 to 0.9 s |
 
-The planner now gives that job 384 workers and not 768. With no cost for the owner, the simulator takes 1.8 s for it and not 1.0, but a real owner needs 0.3 ms a task, or 2.5 s for the larger plan.
+Parity in idle time and covering came later. The job then had 5,508 tasks and took 1.07, 1.13 and 1.16 s on a busier machine. Each hand-over between groups measured all of them anew, which was the only part
+that grew faster than the tasks. Without that it takes 0.98, 1.01 and 1.16 s, side by side and with the same decisions. In a profile of 2,000,000², no function has 5% for itself.
+
+With the last row, the planner gave that job 384 workers and not 768. With no cost for the owner, the simulator takes 1.8 s for it and not 1.0, but a real owner needs 0.3 ms a task, or 2.5 s for the larger plan.
 Idle workers then joined the job by themselves, and had to be told the same price. The aim of 0.5 s is missed. Two fifths of the tasks are still the last wave's, and the profile is flat.
 
 Every worker used to list all of a plan's stripes, and the owner each tile. Now nobody does, so the limit went from 262,144 tiles to 8,388,608, which is all pairs of 8 million samples. It stays, since the ledger and a new owner hold a few bytes for each tile.

@@ -89,6 +89,9 @@ httptools does not bound headers or pipelined requests, which is why h11 had bee
 Of the 9 ms with one task: 13 calls to the ledger 26%, FastAPI and the gate 19%, setting up the scheduler 10%, running it 9%, the report and the outline 8%, calls to workers 5%, marks 5%. A bare call to the ledger takes the loop 0.1 ms, and a bare request 0.8.
 So two requests, four calls and one scheduler would be about 4 ms. That takes a claim in the accepting transaction, the token's look-up in each request's first call, one call for report, outline and bundle, and a scheduler that is cheap to make. None is built.
 
+**Profiled again at 556a15b8, under the default code:** 49 jobs a second at a load of 25, with 28 ms of the coordinator and 91 of the workers for each. In the coordinator, the job's owner has 26%, requests 21% and calls to workers 14%.
+The largest single costs are writing to sockets (7%) and, in a worker, waking a thread (11%). We changed nothing: 200 a second would need 18 cores of the workers alone, so only fewer tasks can reach it, and those give up the spares.
+
 A second process for the owners would nearly double the rate, since the API and the runner each have half. But it doubles the sessions on every worker, and a second coordinator does the same today.
 
 `tests/ledger/test_tiny_jobs.py` holds one job's calls, statements, commits and syncs, and that it is neither parsed nor planned. `tests/client/test_tiny_jobs.py` holds its requests.
