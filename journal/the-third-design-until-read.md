@@ -42,3 +42,19 @@ The same method, at c9cc4c3, on a quieter host. `benchmarks/file_to_file.py` mad
 | tiny jobs a second, default settings | 28, 26, 27 | 44, 41, 42 | 200: **missed** |
 
 The cold job is now half of the command's time. The two fixes for [narrow jobs](tasks-of-many-tiles.md#narrow-jobs) were never raced by themselves on real workers, and the ratio here is no better than the 2.8 that 200,000² showed without them. So their gain is shown only in the simulator.
+
+## A frozen store, and huge tables
+
+Taken again with parity in idle time, deputies and IDs in blocks, at 556a15b8 or within an hour's commits of it. The 32-core Xeon was shared, at a load of 20 to 80. Seconds until read: median and worst.
+
+| | | aim |
+| --- | --- | --- |
+| `until_read small`: 2,000² x 60,000, healthy; two series of seven jobs | 0.188, 0.318; 0.172, 0.175 | |
+| `until_read frozen-store`: the same with the whole store frozen; two series of eight, in turn with those | 0.170, 0.277; 0.142, 0.158 | within 0.25 of healthy: met |
+| `huge_tables`, five reads each: a first block of 200,000² | 0.036, 0.053 | 0.1: met |
+| a first block of 2,000,000², which has 1.9 million tiles | 0.071, 0.092 | 0.1: met |
+| a sparse answer of 5.4 MB, of 200,000² | 0.137, 0.198 | 0.5: met |
+| one of 8.9 MB, of 2,000,000²; two series | 0.51, 0.56; 0.84, 1.02 | 0.5: **missed** |
+| that answer as a .kin0, with its IDs | 2.9, 3.3; 8.2, 11.4 | |
+
+The store was the bundled folder. The huge tables are forged in the ledger, and not computed. The last two rows' second series ran at the highest load.
