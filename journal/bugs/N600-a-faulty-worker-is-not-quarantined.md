@@ -27,3 +27,4 @@ No verdict had been lost: the culprit is in no row of the 129 timelines without 
 **Test.** `test_a_released_worker_is_not_taken_for_slow` in `tests/coordinator/test_large_pool.py`. A busy machine can still make a worker slow, so the drills no longer leave its part to chance:
 they hold the sound workers' products, or their checks, until somebody is quarantined. `test_kinship_is_the_same_as_without_the_culprit` in `tests/worker/test_misreading.py` does that for the original
 2 x 2 job, between two cohorts, and under the screen. `test_a_faulty_worker_is_caught_and_nobody_else` in `tests/pc_relate/test_job.py` needs one job again.
+With all products held, the scheduler alone gave every worker one in each of 1,500 runs of such plans, with 0.4 to 8 cores a worker and 40% of the workers slow.
