@@ -155,7 +155,7 @@ Users send their chunks to gateways, and no longer get a URL of the bucket. So t
 | test | what takes its place |
 | --- | --- |
 | `ceph/test_rgw.py`, that a bucket without the policy takes no upload, and MinIO's root user in `buckets/test_minio.py` | The first now asks that such a bucket works. `blackbox/trials.py` tries the copy at a gateway |
-| `buckets/test_seaweedfs.py`, an upload with a header too long to read | Nothing: only nodes write to the bucket |
+| `buckets/test_seaweedfs.py`, an upload with a header too long to read, and in `ceph/test_rgw.py` one that its headers make unreadable | Nothing: only nodes write to the bucket. The second was overlooked, and went only after it had failed in the whole suite |
 
 ## Tests that had become weaker
 

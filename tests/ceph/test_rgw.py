@@ -1,10 +1,8 @@
 """Ceph RGW as an operator's S3, with two endpoints and an authority of its own."""
 
 import asyncio
-import hashlib
 import json
 import os
-from base64 import b64encode
 from collections.abc import Iterator, Mapping
 from pathlib import Path
 
@@ -14,7 +12,7 @@ import pytest
 from blake3 import blake3
 
 from kinmul.config import Config
-from kinmul.errors import Corrupt, Refused, Unavailable
+from kinmul.errors import Refused, Unavailable
 from kinmul.net import certificates
 from kinmul.ops import configure
 from kinmul.store import durability, keys
@@ -132,22 +130,6 @@ async def test_a_signed_put_writes_its_size_to_its_key_and_nothing_else(
     assert await store.keys(keys.STAGING) == []
     http.put(urls[0], content=b"mine").raise_for_status()
     assert [await store.get(STAGED), await store.get(key)] == [b"mine", secret]
-
-
-async def test_an_upload_made_unreadable_is_blamed_on_the_uploader_and_not_on_the_store(
-    config: Config, http: httpx.Client
-) -> None:
-    store, secret = Store(config, deadline_s=10), os.urandom(32)
-    encrypted = {
-        b"x-amz-server-side-encryption-customer-algorithm": b"AES256",
-        b"x-amz-server-side-encryption-customer-key": b64encode(secret),
-        b"x-amz-server-side-encryption-customer-key-md5": b64encode(hashlib.md5(secret).digest()),
-    }
-    [[url, _]] = upload_urls(store, [(STAGED, 4)], 60)
-    for headers in (encrypted, {b"cache-control": b"\xff"}, {b"content-type": b"\xff"}):
-        http.put(url, headers=headers, content=b"four").raise_for_status()
-        with pytest.raises(Corrupt):
-            await store.get_checked(STAGED, blake3(b"four").hexdigest(), 4)
 
 
 async def test_a_signed_get_reads_its_key_until_it_expires(config: Config, http: httpx.Client) -> None:
