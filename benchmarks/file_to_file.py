@@ -57,6 +57,7 @@ class Case:
     peer: str
     theirs: str
     agree: Callable[[Path], bool]
+    plink2_threads: int = CORES  # with which it is fastest; see journal/the-figures-from-file-to-file.md
     shares_with: str = ""  # another case, with the same files and the same run of the peer
 
 
@@ -88,11 +89,11 @@ CASES = {
     ),
     "pca": Case(
         20_000, three_populations, "pca a.bed --missing pairwise --out ours",
-        "plink2", "--bfile a --pca approx", answers.same_components,
+        "plink2", "--bfile a --pca approx", answers.same_components, min(8, CORES),
     ),
     "pca-approx": Case(
         20_000, three_populations, "pca a.bed --approx --missing pairwise --out ours",
-        "plink2", "--bfile a --pca approx", answers.same_components, shares_with="pca",
+        "plink2", "--bfile a --pca approx", answers.same_components, min(8, CORES), shares_with="pca",
     ),
     # Everybody trains, as always in sgkit.
     "pc-relate": Case(
@@ -103,10 +104,11 @@ CASES = {
 }  # fmt: skip
 
 
-def plink2(options: Options) -> tuple[object, ...]:
+def plink2(options: Options, threads: int = CORES) -> tuple[object, ...]:
     """Debian's plink2 does not limit OpenBLAS's threads, which then fight its own for the cores."""
     blas = "env", f"OPENBLAS_NUM_THREADS={options.plink2_blas_threads}"
-    return *blas, options.plink2, "--threads", options.plink2_threads, "--memory", options.plink2_memory
+    threads = options.plink2_threads or threads
+    return *blas, options.plink2, "--threads", threads, "--memory", options.plink2_memory
 
 
 def time_kinmul(case: Case, shell: Shell, options: Options) -> tuple[float, str]:
@@ -122,7 +124,7 @@ def time_kinmul(case: Case, shell: Shell, options: Options) -> tuple[float, str]
 def time_peer(case: Case, shell: Shell, options: Options) -> float:
     program = {
         "numpy": (sys.executable, PROGRAMS / "with_numpy.py"),
-        "plink2": (*plink2(options), "--out", "theirs"),
+        "plink2": (*plink2(options, case.plink2_threads), "--out", "theirs"),
         "sgkit": (options.sgkit, PROGRAMS / "with_sgkit.py"),
     }[case.peer]
     os.sync()
@@ -159,7 +161,7 @@ def arguments(argv: Sequence[str] | None) -> Options:
     add("--kinmul", type=os.path.abspath, default=KINMUL)
     add("--keep", type=Path, metavar="DIR", help="keeps the files and the peers' runs, for another --kinmul")
     add("--plink2", default="plink2")
-    add("--plink2-threads", type=int, default=CORES)
+    add("--plink2-threads", type=int, help="instead of the case's own number")
     add("--plink2-blas-threads", type=int, default=1)
     add("--plink2-memory", type=int, default=16_000, help="megabytes")
     add("--sgkit", type=os.path.abspath, default=sys.executable, help="a Python with sgkit[plink]")

@@ -76,7 +76,8 @@ def stages(run: Run, job: dict[str, Any]) -> tuple[float, float, float]:
 def delete(shell: Shell, kinmul: Path, job: dict[str, Any]) -> None:
     """Deletes a job and its cohorts, so that no archiving disturbs what is timed next."""
     shell.run(kinmul, "delete", job["id"])
-    for cohort in {job["a"], job["b"]} - {None}:
+    b = job["b"] if job["reducer"] == "table" else None  # PC-Relate's is a model, which goes with its job
+    for cohort in {job["a"], b} - {None}:
         shell.run(kinmul, "cohorts", "delete", cohort)
 
 
