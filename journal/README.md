@@ -180,6 +180,7 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [The number, and a million people, on many machines](the-number-on-many-machines.md)
 - [The third design on a quarter of the target pool](a-quarter-of-the-pool.md)
 - [The third design beside the second, until the answer is read](the-third-design-until-read.md)
+- [The figures from file to file](the-figures-from-file-to-file.md), and why our earlier ratio to plink2's PCA was too high
 - [The figures that were asked for, and those that were measured](figures-asked-and-measured.md)
 - [What makes the tail under traffic](traffic-on-the-reference-pool.md)
 - [What a pool of a thousand costs its coordinators and Ray](a-thousand-workers.md)
