@@ -48,7 +48,7 @@ def all_pairs(trial: Trial, laps: Laps) -> float:
     job = trial.client.kinship(trial.cohort, min=trial.minimum, missing=trial.missing)
     trial.made.callback(_delete, job)
     laps.end("accepting")
-    pairs = job.result(trial.asked.timeout)
+    pairs = job.result(trial.asked.timeout, watch=laps.watch)
     laps.end("computing")
     pairs.save(trial.path)
     laps.end("saving")

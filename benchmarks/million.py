@@ -42,6 +42,10 @@ class Laps(dict[str, float]):
     def end(self, step: str) -> None:
         self[step], self._last = (now := time.perf_counter()) - self._last, now
 
+    def watch(self, job: Any) -> None:
+        waiting = job.waiting_for or job.slow_because
+        self.now_and_then(stripes=job.stripes_done, of=job.stripes, left=job.seconds_left, why=waiting)
+
     def now_and_then(self, **progress: Any) -> None:
         if (now := time.perf_counter()) > self._said + SAY_EVERY_S:
             self._said = now
@@ -110,13 +114,9 @@ class Trial:
         return cohort
 
     def _finish(self, case: str, job: Any, laps: Laps, later: range) -> None:
-        def watch(info: Any) -> None:
-            waiting = info.waiting_for or info.slow_because
-            laps.now_and_then(stripes=info.stripes_done, of=info.stripes, left=info.seconds_left, why=waiting)
-
         try:
             laps.end("accepting")
-            pairs = job.result(self.asked.timeout, watch=watch)
+            pairs = job.result(self.asked.timeout, watch=laps.watch)
             laps.end("computing")
             pairs.read()  # an answer of this size is downloaded only once
             laps.end("reading")

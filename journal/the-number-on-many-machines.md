@@ -164,3 +164,40 @@ Z order made a simulated coded job of 64 stripes 1.14 times as long as an uncode
 
 The number has been taken only with 70 jobs a phase. What is it with 200, on traffic of a new seed, and with a slow store node and a lost rack together?
 Then on 1,000 workers: the headline, an append and lookups in that million, and whether the fourth run's three fixes hold.
+
+## The fifth run: the number, with 200 jobs in each phase
+
+600 workers played the same 200 jobs in 300 s, five times. Their seed had not been used before. All 1,000 answers were right. Each figure is the median and the p99 in seconds, which below 100 jobs is the worst.
+
+| after the upload, until read | small (106) | medium (33) | large (27) | lookups (34) | small, stored (90) | small, upload included |
+| --- | --- | --- | --- | --- | --- | --- |
+| healthy | 0.43, 1.65 | 1.02, 2.82 | 4.0, 16.1 | 1.04, 3.96 | 0.41, 2.34 | 0.46, 8.4 |
+| 5% impaired | 0.47, 1.70 | 1.20, 3.03 | 4.3, 15.6 | 1.17, 3.82 | 0.43, 2.04 | 0.48, 10.9 |
+| healthy again | 0.42, 1.62 | 1.08, 3.26 | 3.5, 14.9 | 1.03, 3.19 | 0.40, 2.39 | 0.45, 5.7 |
+| impaired over the healthy mean | 1.04 | 1.00 | 1.01 | 1.07 | 0.86 | **1.56** |
+| uncoded, impaired; its first pass, with colder caches | 0.56, 1.90 | 1.29, 4.53 | 5.2, 20.5 | 1.45, 3.41 | 0.53, 2.18 | 0.61, 12.8 |
+| a store node at 30 operations a second, and a rack frozen for the second half | 0.52, 2.09 | 1.47, 4.65 | 5.1, 17.7 | 1.23, 2.75 | 0.51, 2.60 | 0.55, 12.6 |
+| that over the healthy mean | **1.28** | **1.53** | **1.14** | 0.77 | 1.10 | **1.79** |
+
+- **After the upload, 5% of impaired workers cost under 1.10 in every class.** Those tails are the jobs that meet a crowd, and the same jobs each time. Job by job, impairment costs 1.06 in the median and up to 2.1.
+- **With uploads included it is missed** for small jobs, and for medium ones (1.12). Uploads of under 100 MB took 0.5 to 10 s.
+- **Small stored jobs miss 0.6 s, and we now know why.** The slowest ran beside several large jobs. A round trip then took 10 to 30 ms instead of 2. In one such job, a worker's first product mostly took 0.35 to 0.6 s and its second under 0.1, so it was fetching.
+  A worker puts an urgent job's fetches first, but its seven neighbours on the link do not. Fewer transfers for each machine, and a rank that they share, would help. That is not built.
+- Uncoded looks worse here, but its caches were colder, so this shows no gain from the code.
+- The phase that warmed the caches had three times this load, and may have run into the first one.
+
+## The fifth run: a million people on 1,000 workers
+
+**The headline took 382 s; the aim is 300.** The upload took 188 s at 237 MB/s, and the rest 194 s, where the aim is 150. Impairment began 30 s into the upload. All 49,790 planted pairs above the threshold were found, and none was false.
+
+- Computing fell from 212 s to 192, and the checks' CPU from 15,000 s to 8,500. Walking regions four bands at a time is the likely cause, but these were other machines.
+- The store bounds the upload. Another client's write of one chunk took 0.6 s meanwhile. Just after its start, its raw rate was 90 to 103 MB/s; that of an earlier store on these machines was 165 in objects of 1 MiB.
+- **A first try was given up at 55 MB/s,** on the store that had served the traffic and had just had its slow node. It was busy with many small writes, perhaps deletions. We emptied it.
+  The nodes then rightly refused to start on empty disks, and we lost four minutes before reading their message.
+
+| lookups in that million, until written; impairment ended at about this time | first time | second time | before | aim |
+| --- | --- | --- | --- | --- |
+| 1,000 people | 8.2 | 4.0 | 5.4 | 3 |
+| one person | 2.3 | 1.8 | 3.4 | 1 |
+
+The append was [not done in time](bugs/R11-a-slow-append-to-a-million.md). No budget was left to repeat all pairs of 2,000,000 or the loss of 30%, so their fixes have not run on many machines.

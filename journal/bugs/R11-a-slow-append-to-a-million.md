@@ -1,0 +1,18 @@
+# R11: An append to a million people was not done after two minutes
+
+Status: open. Found by a run on 1,000 workers, with 5% impaired.
+
+**What is known.** `benchmarks.growing 1000000` appended 25,000 people at 175,000 markers, and asked for all pairs. About 110 s later it had printed nothing, and the machines had to be given back.
+The upload should take 5 s, and the job is forecast at 11 s. The benchmark showed no progress, so we do not know which of the two was slow, or whether it would have ended. It shows progress now.
+
+**What does not show it,** each on one machine:
+
+| trial | seconds |
+| --- | --- |
+| appending 25,000 IDs to a million | 3.3 |
+| the same with 31,250 chunks, by making chunks tiny | 9.2 |
+| a job under a deputy that adopts 125,250 tiles, by making tiles tiny | 6.8 |
+| the scheduler's 11,220 open tiles on 1,000 simulated workers | 5.2 |
+
+**Still possible.** The job first waits until the earlier result is archived, for up to as long as adopting would save. It then fetches the cohort anew, since a new version has another digest and so other workers.
+The store was also slow at times. No test shows this, so it has no expected failure.
