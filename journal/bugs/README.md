@@ -8,6 +8,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | | bug | found by |
 | --- | --- | --- |
 | N161 | [Without TLS, whoever takes a stopped node's port hears signed requests](N161-an-impostor-hears-signed-requests.md) | a reviewing model |
+| R11 | [An append to a million people was not done after two minutes](R11-a-slow-append-to-a-million.md) | a run on 1,000 workers |
 
 ## Settled
 
