@@ -898,6 +898,7 @@ for number, title in {
     67: "an aligned lookup is exact",
     68: "millions of markers fit, and are exact",
     69: "PC-Relate loses no pair, and always has the same bits",
+    72: "a folder of SeaweedFS is converted whole, also through power cuts",
 }.items():
     promise(number, title)(lambda h: [])  # only trials observe these
 

@@ -11,7 +11,7 @@ from functools import partial
 import psutil
 from cluster import send, until
 from load import USERS, Caller
-from scenes import access, analyses, old_disks, pool, room, segments, uploads
+from scenes import access, analyses, leases, old_disks, pool, room, segments, uploads
 
 import kinmul
 
@@ -30,7 +30,7 @@ SCENES = {
     for each in (
         segments.store_away, segments.lost_segments, old_disks.unmarked_job, old_disks.store_writes,
         access.erasure, uploads.transfers, room.cramped, room.overflowing, pool.headless, pool.crowd,
-        analyses.analyses, pool.lost_rack, pool.deputies,
+        analyses.analyses, pool.lost_rack, pool.deputies, leases.leases,
     )
 }  # fmt: skip
 EPISODES = (

@@ -46,6 +46,9 @@ def arguments():
         "--restore", choices=["kept", "ended", "none"], help="only the restore that leaves access so, or none"
     )
     parser.add_argument("--scripts", help="only these users of scripts/; --no-trials leaves out all")
+    parser.add_argument(
+        "--earlier", help="the Python of a version with SeaweedFS, to upgrade from at the end"
+    )
     parser.add_argument("--racks", help="passed on to `kinmul up`")
     parser.add_argument("--coordinators", help="passed on to `kinmul up`")
     parser.add_argument("--set", action="append", default=[], help="passed on to `kinmul up`")
@@ -93,10 +96,11 @@ def run_trials(record, shell, trials, only):
 
 def scripted_users(options, world, folder):
     from scripts.growing import Adoptions, Appends
-    from scripts.relating import Relatives
+    from scripts.relating import Relatives, Steps
     from scripts.viewing import Genomes, Lookups, Views
 
-    kinds = {each.__name__.lower(): each for each in (Appends, Adoptions, Views, Lookups, Genomes, Relatives)}
+    users = Appends, Adoptions, Views, Lookups, Genomes, Relatives, Steps
+    kinds = {each.__name__.lower(): each for each in users}
     names = options.scripts.split(",") if options.scripts else [] if options.no_trials else kinds
     return [kinds[name](world, folder, options.seed) for name in names]
 
@@ -104,6 +108,7 @@ def scripted_users(options, world, folder):
 def record_history(options, folder):
     from backups import Backups
     from cluster import Cluster
+    from earlier import upgrade
     from faults import EPISODES, Faults
     from files import Shell
     from load import USERS, Record, Researcher, World
@@ -159,6 +164,8 @@ def record_history(options, folder):
         if (options.restore or ("kept" if options.no_trials else access)) == access:
             record.attempt(backups.restore, faults, [*flags, "--worker-nodes", "3"], access, scripts)
     backups.tidy()
+    if options.earlier:
+        record.attempt(upgrade, record, folder, options.earlier, options.seed)
     record.close()
 
 

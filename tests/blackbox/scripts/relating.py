@@ -1,6 +1,6 @@
-"""PC-Relate with given components, against its formula in float64."""
+"""PC-Relate and principal components, against their formulas in float64."""
 
-from functools import cached_property
+from functools import cached_property, partial
 
 import numpy as np
 import truth
@@ -9,6 +9,7 @@ from scripts.script import Script
 import kinmul
 
 ERROR = 2e-5  # the documented bound for duplicates under three components is larger
+TRAINING = 5100
 
 
 class Relatives(Script):
@@ -43,3 +44,39 @@ class Relatives(Script):
         self.trial("with the same bits", (np.isnan(before[at]) | (before[at] == pairs["kinship"])).all())
         before[at] = pairs["kinship"]
         self.met.update(jobs=2, compared=1)
+
+
+class Steps(Script):
+    promise = 63
+
+    @cached_property
+    def people(self):
+        """Over 5,000 train, of whom one batch lacks a tenth of the markers. The last 200 are relatives."""
+        calls = truth.populations(self.random.getrandbits(40), TRAINING + 200, 2003)
+        calls[TRAINING:, :1500] = calls[2000:2200, :1500]
+        calls[:1700, ::10] = -1
+        stored = self.step("upload", lambda: self.client.upload(calls, missing="pairwise"))
+        return stored, truth.components(calls[:TRAINING], 3), {}
+
+    def play(self):
+        """Each takes many passes, or several jobs."""
+        stored, (values, vectors), first = self.people
+        options = {"missing": "pairwise", "client": self.client, "reuse": False}
+        trains = np.arange(stored.shape[0]) < TRAINING
+        found = self.step("decompose", lambda: kinmul.pca(stored, 3, train=trains, **options))
+        scores = self.step("read", lambda: found.scores)
+        errors = abs(found.eigenvalues / values - 1), np.linalg.norm(scores[trains] - vectors, axis=0)
+        self.trial("components are within 1e-4 despite missing calls", np.max(errors) < 1e-4, errors)
+        placed = self.step("project", lambda: kinmul.project(stored, found, **options).scores)
+        error = abs(placed - scores)[~trains].max()
+        self.trial("a projection gives what the job gave those who did not train", error < 1e-6, error)
+        relate = partial(kinmul.kinship, stored, min=0.2, method="pc-relate", **options)
+        pairs = self.step("relate", lambda: relate().read())
+        planted = [(2000 + each, TRAINING + each) for each in range(200)]
+        self.record.trial(
+            69, "three jobs find the planted pairs", pairs[["row", "column"]].tolist() == planted
+        )
+        for name, got in {"components": scores, "projections": placed, "kinships": pairs["kinship"]}.items():
+            self.trial(f"{name} have the same bits", np.array_equal(first.setdefault(name, got), got))
+        self.met.update(jobs=5, compared=3)
+        self.world.stop.wait(5)
