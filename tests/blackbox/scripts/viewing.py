@@ -69,12 +69,13 @@ class Lookups(Script):
         return calls, stored
 
     def play(self):
-        """Some relatives of the panel's people lack a tenth of its markers, and swap others' alleles."""
+        """Relatives of the panel's people mostly lack a tenth of its markers, and swap others' alleles."""
         (calls, stored), pick, markers = self.panel, self.random, PANEL[1]
         few = calls[pick.sample(range(len(calls)), pick.choice([1, 1, 3, 70]))]
         few[:, : markers // 3] = calls[: len(few), : markers // 3]
         order = np.array(pick.sample(range(markers), markers * 9 // 10))
-        file = write_bed(self.folder / "few", few, [f"n{row}" for row in range(len(few))], order, order[::7])
+        order, swapped = (np.arange(markers), []) if self.chance(0.4) else (order, order[::7])
+        file = write_bed(self.folder / "few", few, [f"n{row}" for row in range(len(few))], order, swapped)
         few[:, np.setdiff1d(range(markers), order)] = -1
         options = {"client": self.client, "align": True, "missing": "pairwise"}
         if self.chance(0.3):
@@ -100,7 +101,10 @@ class Genomes(Script):
         stored = self.step("upload", lambda: self.client.upload(calls, missing="pairwise"))
         self.holds("a table of long rows is exact", lambda: self.multiplies_to(self.client, stored.id, calls))
         for least in None, 0.177:
-            code = self.random.choice([{}, {"p": 2, "q": 2, "workers": 6}])
+            named = {"p": 2, "q": 2, "workers": 6}
+            code = self.random.choice(
+                [{}, named, named | {"basis": "lagrange"}, named | {"basis": "monomial"}]
+            )
             job = self.submit(stored.id, reducer="kinship", minimum=least, **code)
             result, pairs = (
                 self.step("wait", partial(job.result, 75)),
