@@ -102,7 +102,7 @@ class Node:
 
     def copy_disk(self):
         """The node must be down or paused. The copy is what `put_back_old_disk` will give it."""
-        disks.copy(self.dir, self.old_disk)
+        disks.copy(self.dir, self.old_disk, sync=False)  # that disk never loses its power
 
     def put_back_old_disk(self):
         self.keep_logs()

@@ -32,12 +32,12 @@ def clear(folder):
         shutil.rmtree(path) if path.is_dir() and not path.is_symlink() else path.unlink()
 
 
-def copy(source, target):
-    """Makes `target` a durable copy of `source`."""
+def copy(source, target, sync=True):
+    """Makes `target` a copy of `source`. Without `sync`, a power cut may leave all its files empty."""
     target.mkdir(exist_ok=True)
     clear(target)
     subprocess.run(["cp", "-a", f"{source}/.", target], check=True)
-    if os.path.ismount(target):
+    if sync:
         subprocess.run(["sync", "--file-system", target], check=True)
 
 
