@@ -196,6 +196,7 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [Checking the 49 promises](checking-the-49-promises.md)
 - [Checking uploads, room and the transport](checking-uploads-room-and-transport.md)
 - [Checking growth, views and deputies](checking-growth-views-and-deputies.md)
+- [Checking on thirty-two machines](checking-on-thirty-two-machines.md)
 - [Verdicts on the promises](verdicts-on-the-promises.md)
 
 ## The source and its tests
