@@ -153,6 +153,7 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [A million jobs in the ledger](a-million-jobs.md)
 - [Which standby of the ledger may be promoted](promoting-a-standby.md)
 - [When a restarted standby counts](a-restarted-standby.md)
+- [Zeros on a ledger's disk](zeros-on-a-ledgers-disk.md)
 - [Quick failovers](quick-failovers.md)
 - [etcd never starts from its disk](etcd-forgets-its-disk.md)
 - [Any two etcd nodes can start a new cluster](two-etcd-nodes-start-anew.md)

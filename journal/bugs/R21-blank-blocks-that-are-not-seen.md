@@ -1,11 +1,13 @@
-# R21: A blank block of the ledger can still go unseen for a time
+# R21: A block of a large table that goes blank under the running ledger is noticed only after some minutes
 
 Status: open. Found by a testing model.
 
-**How it showed.** Not shown; read from the code after N940.
+**How it showed.** With PostgreSQL alone: a block that it did not have in memory was zeroed, and its rows were gone without an error.
 
-**Cause.** A running primary may reuse a block that went blank since the last search. `totals` has no primary key, so it is not searched. The first start after an upgrade searches only once PostgreSQL runs.
+**Cause.** PostgreSQL takes such a block for an unused one. Until the next search, the primary answers without those rows, and may put new rows there on every replica. The search then marks all disks, and only a backup helps.
 
-**What is left to try.** Compare the key of each row that is fetched by its key, and let `backup` search before it prunes.
+**What was tried.** [N1080](N1080-blank-blocks-that-were-not-searched.md) closed the other gaps, so the loss no longer stays unseen. Tables of up to 32 MB are now held in PostgreSQL's memory, which closes the gap for them while they stay there. [The design](../zeros-on-a-ledgers-disk.md) lists the ways that failed for larger ones.
 
-**Test.** None yet.
+**What is left to try.** Nothing within PostgreSQL's public interfaces, but memory for the whole ledger. A filesystem with checksums, such as ZFS or Btrfs, turns such a block into an error.
+
+**Test.** `tests/ops/test_lost_blocks.py`, `test_a_large_table_keeps_its_rows_...`, expected to fail.

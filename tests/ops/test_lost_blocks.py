@@ -1,58 +1,215 @@
-"""N940: which blocks of a stopped PostgreSQL count as lost."""
+"""N940, N942 and R21: which blocks of a stopped PostgreSQL count as lost."""
 
-import json
+import contextlib
 import os
 import re
+import shutil
+import signal
+import subprocess
 
+import psycopg
 import pytest
 
-from kinmul.bundled.postgres import blanks
-from kinmul.bundled.postgres.server import Server
+from kinmul.bundled.postgres import blocks, commit_log, damage
+from kinmul.bundled.postgres.server import Server, programs, unprivileged
+from kinmul.ledger import connect
+from kinmul.ledger.replicas import files, positions
 from tests.open_bugs.marker import BugShows, open_bug
-from tests.ops.ledgers import configuration
+from tests.ops.ledgers import configuration, until
 
 
 def ask(server, *statements):
     said = server._run(
-        "postgres", "--single", "-D", server.data, "postgres", stdin="\n".join(statements) + "\n"
+        "postgres", "--single", "-D", server.data, connect.DATABASE, stdin="\n".join(statements) + "\n"
     )
     return re.findall(r' = "(.*)"', said)
 
 
-@pytest.fixture
-def server(tmp_path):
+@pytest.fixture(scope="module")
+def original(tmp_path_factory):
     config = configuration(1)
-    (server := Server(config, config.nodes_of("ledger")[0], tmp_path)).create()
-    paths = "SELECT pg_relation_filepath('t'), pg_relation_filepath('t_pkey')"
-    files = ask(
-        server, "CREATE TABLE t (n int PRIMARY KEY)", "INSERT INTO t SELECT generate_series(1, 999)", paths
+    (server := Server(config, config.nodes_of("ledger")[0], tmp_path_factory.mktemp("ledger"))).create()
+    ask(
+        server,
+        f"SET ROLE {connect.USER}",
+        "CREATE TABLE t (n int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 999)",
+        "CREATE TABLE keyless (name text); CREATE INDEX by_name ON keyless (name)",
+        "INSERT INTO keyless SELECT (n % 700)::text FROM generate_series(1, 3000) n",
     )
-    (server.data / blanks._LIST).write_text(json.dumps([["t", *files]]))
-    assert not blanks.examine(server)
-    return server
+    yield server
+    shutil.rmtree(server.data)
 
 
-@pytest.mark.parametrize("damage", ["zeroed", "cut off"])
-def test_a_block_with_rows_is_missed(server, damage):
-    [(_, heap, _)] = blanks._listed(server)
+@pytest.fixture
+def unexamined(original, tmp_path):
+    """As an earlier release leaves it."""
+    server = Server(original.config, original.node, tmp_path)
+    shutil.copytree(original.data, server.data)
+    yield server
+    shutil.rmtree(server.data)
+
+
+@pytest.fixture
+def server(unexamined):
+    damage.examine_stopped(unexamined)
+    assert not damage.examine(unexamined)
+    return unexamined
+
+
+def files_of(server, table="t"):
+    return next(files[1:] for files in damage._listed(server) if files[0] == table)
+
+
+def write(path, content, at=0):
+    with path.open("r+b") as file:
+        os.pwrite(file.fileno(), content, at)
+
+
+@contextlib.contextmanager
+def connected(server):
+    options = ["-D", server.data, "-h", server.node.host, "-p", server.node.port, "-k", ""]
+    options += [f"--{key}={value}" for key, value in server.settings().items()]
+    with subprocess.Popen(unprivileged(programs(server.config) / "postgres", *options)) as postgres:
+        try:
+            until("PostgreSQL to start", lambda: server.says("ready"))
+            with psycopg.connect(
+                connect.dsn(server.config), user=connect.SUPERUSER, autocommit=True
+            ) as connection:
+                yield connection
+        finally:
+            postgres.send_signal(signal.SIGINT)
+
+
+@pytest.mark.parametrize("how", ["zeroed", "cut off"])
+def test_a_block_with_rows_is_missed(server, how):
+    heap, _ = files_of(server)
     with (server.data / heap).open("r+b") as file:
-        file.write(bytes(8192)) if damage == "zeroed" else file.truncate(8192)
-    assert blanks.examine(server) and not server.has_data
+        file.write(bytes(8192)) if how == "zeroed" else file.truncate(8192)
+    assert damage.examine(server) and not server.has_data
 
 
 def test_a_torn_block_of_the_index_accuses_nothing(server):
-    [(_, heap, index)] = blanks._listed(server)
+    heap, index = files_of(server)
     with (server.data / index).open("r+b") as file:
         os.pwrite(file.fileno(), b"\1\0" * 2048, 8192 + 2048)
-    pointed = {
-        n for block in blanks.blocks.of_file(server.data / index) for n in blanks.blocks.pointed_into(block)
-    }
+    pointed = {n for block in blocks.of_file(server.data / index) for _, (n, _) in blocks.entries(block)}
     assert max(pointed) * 8192 > (server.data / heap).stat().st_size
-    assert not blanks.examine(server)
+    assert not damage.examine(server)
 
 
-@open_bug("N942")
+def test_every_block_of_a_table_without_a_key_and_of_each_index_is_missed(server):
+    for file in (*files_of(server), *files_of(server, "keyless")):
+        whole = (server.data / file).read_bytes()
+        assert len(whole) > 3 * 8192
+        for at in range(0, len(whole), 8192):
+            write(server.data / file, bytes(8192), at)
+            assert damage.examine(server), (file, at)
+            server.damage.unlink()
+            write(server.data / file, whole)
+    assert not damage.examine(server)
+
+
+def test_a_ledger_of_an_earlier_release_is_examined_before_it_serves(unexamined):
+    [heap] = ask(unexamined, "SELECT pg_relation_filepath('t')")
+    write(unexamined.data / heap, bytes(8192))
+    damage.examine_stopped(unexamined)
+    assert not unexamined.has_data
+
+
+@pytest.mark.parametrize("rows", [1, 300])
+def test_a_lost_block_that_has_been_filled_again_is_missed(server, rows):
+    heap, _ = files_of(server)
+    write(server.data / heap, bytes(8192), 4 * 8192)
+    first = ask(
+        server,
+        f"INSERT INTO t SELECT generate_series(2001, 2000 + {rows})",
+        "SELECT n FROM t WHERE ctid = '(4,1)'",
+    )
+    assert first == ["2001"]
+    assert damage.examine(server)
+
+
+def test_a_small_table_keeps_its_rows_if_the_disk_loses_them_while_postgresql_runs(server):
+    with connected(server) as connection:
+        files.hold_in_memory(server.config, server.node)
+        connection.execute("CHECKPOINT")  # or the log would mend the block
+        write(server.data / files_of(server)[0], bytes(8192))
+        assert connection.execute("SELECT count(*) FROM t").fetchall() == [(999,)]
+        assert damage.examine_running(server)
+
+
+@open_bug("R21")
+def test_a_large_table_keeps_its_rows_if_the_disk_loses_them_while_postgresql_runs(server):
+    ask(server, "ALTER SYSTEM SET shared_buffers = 256", "INSERT INTO t SELECT generate_series(1000, 99999)")
+    ask(server, "ANALYZE t")
+    with connected(server) as connection:
+        files.hold_in_memory(server.config, server.node)
+        write(server.data / files_of(server)[0], bytes(8192), 200 * 8192)
+        if connection.execute("SELECT count(*) FROM t").fetchall() != [(99_999,)]:
+            raise BugShows
+
+
+def test_a_replica_without_its_marks_counts_as_silent(server):
+    with connected(server) as connection:
+        connection.execute("CREATE TABLE marks (stored int, issued int, unverified_from int, recalled int)")
+        assert positions.marks(server.config, server.node) is None
+
+
+def test_a_table_that_was_just_rewritten_accuses_nothing(server):
+    _, index = files_of(server)
+    whole = (server.data / index).read_bytes()
+    with connected(server) as connection:
+        connection.execute("VACUUM FULL t")
+        (server.data / index).write_bytes(whole)  # as if it had crashed between emptying the two files
+        assert not damage.examine(server)
+
+
 def test_a_blank_block_of_the_commit_log_is_missed(server):
     (server.data / "pg_xact/0000").write_bytes(bytes(8192))
-    if not blanks.examine(server) and ask(server, "SELECT count(*) FROM t") == ["0"]:
-        raise BugShows
+    assert damage.examine(server) and not server.has_data
+
+
+def test_a_blank_block_of_the_commit_log_is_missed_before_it_has_a_copy(unexamined):
+    (unexamined.data / "pg_xact/0000").write_bytes(bytes(8192))
+    assert damage.examine(unexamined)
+
+
+def test_the_last_commit_is_missed_although_the_copy_is_from_before_it(server):
+    before = (server.data / "pg_xact/0000").read_bytes()
+    ask(server, "DELETE FROM t WHERE n = 1")
+    (server.data / "pg_xact/0000").write_bytes(before)
+    assert damage.examine(server)
+
+
+@pytest.mark.parametrize("how", ["zeroed", "flipped", "cut off", "removed"])
+@pytest.mark.parametrize("folder", ["pg_xact", "pg_multixact/offsets", "pg_multixact/members"])
+def test_any_damage_to_what_transactions_did_is_missed(server, folder, how):
+    ask(server, "BEGIN; SELECT FROM t WHERE n = 1 FOR KEY SHARE; SAVEPOINT s; UPDATE t SET n = n; COMMIT")
+    assert not damage.examine(server)
+    whole = (file := server.data / folder / "0000").read_bytes()
+    at = len(whole) - len(whole.lstrip(b"\0"))
+    flipped = whole[:at] + bytes([whole[at] ^ 0x80]) + whole[at + 1 :]
+    file.unlink()
+    if how != "removed":
+        file.write_bytes({"zeroed": bytes(8192), "flipped": flipped, "cut off": b""}[how])
+    assert damage.examine(server)
+
+
+def test_a_transaction_that_crashed_and_a_damaged_copy_accuse_nothing(server):
+    with connected(server) as connection:
+        connection.execute("BEGIN; INSERT INTO t SELECT generate_series(1000, 2000)")
+        with psycopg.connect(connect.dsn(server.config), autocommit=True) as other:
+            other.execute("INSERT INTO t VALUES (0)")
+        os.kill(int((server.data / "postmaster.pid").read_text().split()[0]), signal.SIGQUIT)
+        until("the crash", lambda: not (server.data / "postmaster.pid").exists())
+        connection.close()
+    damage.examine_stopped(server)
+    assert not damage.examine(server)
+    write(server.data / commit_log._COPIES / "pg_xact/0000", b"rot", 8)
+    assert not damage.examine(server)
+    assert ask(server, "SELECT count(*) FROM t") == ["1000"]
+
+
+def test_the_commit_log_is_a_ring(tmp_path):
+    log, full = commit_log._status_before(5), b"\x55" * 32 * 8192
+    assert [log.settled(tmp_path / name, full) for name in ("0FFF", "0000", "0001")] == [full, b"\x55\1", b""]

@@ -163,5 +163,6 @@ async def _abandon(connection: Connection) -> None:
 
 def _is_outage(error: psycopg.Error) -> bool:
     """Any other error counts against the job that met it. libpq's own errors have no SQLSTATE to sort by."""
-    is_damage = isinstance(error, psycopg.errors.DataCorrupted)  # another replica then takes over
+    # Another replica then takes over.
+    is_damage = isinstance(error, psycopg.errors.DataCorrupted | psycopg.errors.IndexCorrupted)
     return is_damage or isinstance(error, _OUTAGES) or type(error) is psycopg.DatabaseError

@@ -5,7 +5,7 @@ import os
 import psycopg
 import pytest
 
-from kinmul.bundled.postgres import blanks
+from kinmul.bundled.postgres import damage
 from kinmul.bundled.postgres.server import Server
 from tests.ops.ledgers import Ledgers, until
 from tests.ops.postgres_ha.test_copying import as_superuser
@@ -29,7 +29,7 @@ def test_a_standby_that_has_lost_a_block_never_leads_with_it(ledgers: Ledgers, m
 
     until("the standby to write its files", has_written_all)
     [heap] = ledgers.ask(f"SELECT pg_relation_filepath('{table}')", primary)
-    until("the standby to list the table", lambda: heap in str(blanks._listed(server)))
+    until("the standby to list the table", lambda: heap in str(damage._listed(server)))
     copies = ledgers.said(damaged).count(COPIED)
     if moment != "running":
         ledgers.kill(damaged)

@@ -16,7 +16,7 @@ import time
 from collections.abc import Collection, Mapping
 from pathlib import Path
 
-from kinmul.bundled.postgres import blanks, leases, losses, patroni, timelines
+from kinmul.bundled.postgres import damage, leases, losses, patroni, timelines
 from kinmul.bundled.postgres.etcd import Etcd
 from kinmul.bundled.postgres.server import Server
 from kinmul.config import Config, Node, load
@@ -157,7 +157,7 @@ def _remove_partial_segments(data: Path, own: Standby) -> bool:
 def main(directory: Path, name: str) -> None:
     config = load(directory / CONFIG_FILE)
     nodes = {node.name: node for node in config.nodes_of("ledger")}
-    if blanks.examine(Server(config, nodes[name], directory)):
+    if damage.examine_running(Server(config, nodes[name], directory)):
         sys.exit(f"the data of {name} is damaged")
     etcd = Etcd(config.nodes_of("etcd"), Credentials.within(directory))
     votes: dict[str, Standby | None] = dict.fromkeys(nodes)

@@ -10,7 +10,7 @@ import signal
 import sys
 import threading
 
-from kinmul.bundled.postgres import blanks, copying, health, leases, losses, patroni, promotion, timelines
+from kinmul.bundled.postgres import copying, damage, health, leases, losses, patroni, promotion, timelines
 from kinmul.bundled.postgres import server as postgres
 from kinmul.bundled.postgres.etcd import Etcd
 from kinmul.bundled.postgres.health import Health
@@ -51,13 +51,13 @@ class Replica:
         self._credentials = credentials.issue(config, server.node, server.directory)
         save_config(config, server.directory / promotion.CONFIG_FILE)
         self._etcd = Etcd(config.nodes_of("etcd"), self._credentials)
-        blanks.examine(server)
+        damage.examine(server)
         self._lease = leases.Lease(server, self._etcd)
         witness = self._etcd, server.directory, self._name
         threading.Thread(target=timelines.witness, args=witness, daemon=True).start()
         threading.Thread(target=losses.witness, args=(self._etcd, server), daemon=True).start()
         threading.Thread(target=losses.note_marks, args=(server,), daemon=True).start()
-        threading.Thread(target=blanks.keep_examining, args=(server,), daemon=True).start()
+        threading.Thread(target=damage.keep_examining, args=(server,), daemon=True).start()
         self._health = Health(server, self._etcd)
         self._target = _NO_TARGET  # where the primary's log ended at some moment since we started
         self._replayed = self._stalls = self._exits = self._leaderless = self._misdirected = 0
@@ -77,6 +77,7 @@ class Replica:
         except Stopping:
             # Written after PostgreSQL's end, so any disk that has it holds all that this run acknowledged.
             self._children.stop_all()
+            damage.examine_commit_log(self._server)
             if self._server.has_data and not self._suspect.exists():
                 write_private(self._stopped, self._lease.run)
 

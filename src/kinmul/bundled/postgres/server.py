@@ -9,6 +9,7 @@ import signal
 import subprocess
 from dataclasses import dataclass
 from pathlib import Path
+from typing import NamedTuple
 
 import psutil
 
@@ -63,6 +64,15 @@ def unprivileged(*argv: str | Path) -> list[str]:
     """
     prefix = ["unshare", "--map-user=65534", "--map-group=65534", "--"] if os.geteuid() == 0 else []
     return [*prefix, *map(str, argv)]
+
+
+class Checkpoint(NamedTuple):
+    redo: int  # the position from which the log would be replayed
+    segment: str  # the name of the log's file with that position
+    oldest_transaction: int  # all before it had ended
+    next_transaction: int
+    next_multixact: int  # a multixact is a set of transactions at one row
+    next_member: int  # of a multixact
 
 
 @dataclass(frozen=True)
@@ -183,11 +193,27 @@ class Server:
         )
         return not state and not (self.data / "backup_label").exists()
 
-    def last_checkpoint(self) -> tuple[int, str]:
-        """The position from which it would replay its log, and the name of that segment."""
-        control = self._run("pg_controldata", self.data)
-        [(high, low, segment)] = re.findall(r"REDO location: +(\w+)/(\w+)\n.*REDO WAL file: +(\w+)", control)
-        return int(high, 16) << 32 | int(low, 16), segment
+    def last_checkpoint(self) -> Checkpoint:
+        said = dict(re.findall(r"Latest checkpoint's (.*?): *(.*)", self._run("pg_controldata", self.data)))
+        if "REDO location" not in said:
+            raise NodeFailed("pg_controldata was cut short")
+        high, low = said["REDO location"].split("/")
+        next_transaction = int(said["NextXID"].split(":")[1])
+        return Checkpoint(
+            int(high, 16) << 32 | int(low, 16),
+            said["REDO WAL file"],
+            int(said["oldestActiveXID"]) or next_transaction,
+            next_transaction,
+            int(said["NextMultiXactId"]),
+            int(said["NextMultiOffset"]),
+        )
+
+    def ask_privately(self, query: str) -> str:
+        """The one value of a query, from a PostgreSQL that runs only for it. Not for a replica."""
+        options = "--single", "-j", "-D", self.data, "--exit_on_error=on", "--dynamic_shared_memory_type=mmap"
+        if value := re.search(' = "(.*)"', self._run("postgres", *options, DATABASE, stdin=query + "\n")):
+            return value[1]
+        raise NodeFailed("PostgreSQL gave no answer")
 
     def clear_stale_lock(self, children: Children) -> None:
         """Ends this node's earlier server, if that outlived its supervisor, and removes its lock file.

@@ -139,12 +139,13 @@ def size(config: Config, primary: Node) -> int | None:
 
 
 def marks(config: Config, node: Node) -> MarksOf | None:
-    """None if the replica does not answer."""
+    """None if the replica does not answer, or its disk has lost them."""
     dsn = make_conninfo(connect.dsn_of(config, (node,)), target_session_attrs="any")
     found = MarksOf()
     try:
         with connect.with_deadline(dsn, 3) as connection:
-            [row] = connection.execute(_MARKS)
+            if not (row := connection.execute(_MARKS).fetchone()):
+                return None
             found = MarksOf(*row)
             return found._replace(gaps=tuple(connection.execute(_GAPS)))
     except psycopg.errors.UndefinedTable:

@@ -1,15 +1,16 @@
 """A ledger node: PostgreSQL alone, or one of several replicas."""
 
+import contextlib
 import os
 import threading
 from pathlib import Path
 
-from kinmul.bundled.postgres import blanks
+from kinmul.bundled.postgres import damage
 from kinmul.bundled.postgres.server import Server
 from kinmul.config import Config, Node
 from kinmul.ledger.connect import AUTHENTICATION
 from kinmul.supervision import history
-from kinmul.supervision.children import Children, require_alive
+from kinmul.supervision.children import Children, Stopping, require_alive
 
 
 def run(config: Config, node: Node, directory: Path) -> None:
@@ -19,7 +20,10 @@ def run(config: Config, node: Node, directory: Path) -> None:
     server.finish_replacing()
     with Children(directory / "logs") as children:
         if len(config.nodes_of("ledger")) == 1:
-            _run_alone(server, children)
+            with contextlib.suppress(Stopping):
+                _run_alone(server, children)
+            children.stop_all()
+            damage.examine_commit_log(server)
         else:
             from kinmul.bundled.postgres.replica import Replica
 
@@ -27,17 +31,17 @@ def run(config: Config, node: Node, directory: Path) -> None:
 
 
 def _run_alone(server: Server, children: Children) -> None:
-    blanks.examine(server)
+    server.clear_stale_lock(children)
+    damage.examine_stopped(server)
     server.refuse_if_damaged()
     if not server.has_data:
         history.refuse_if_emptied(server.config, server.node, server.directory)
         server.create()
     history.record(server.config, server.node, server.directory)
-    server.clear_stale_lock(children)
     postgres = server.start(children, "postgres")
     children.wait_for("PostgreSQL to recover", lambda: server.says("ready"), postgres, timeout_s=3600)
     server.ready.touch()
-    threading.Thread(target=blanks.keep_examining, args=(server,), daemon=True).start()
+    threading.Thread(target=damage.keep_examining, args=(server,), daemon=True).start()
     while True:
         require_alive([postgres])
         server.refuse_if_damaged()

@@ -1,0 +1,49 @@
+# Zeros on a ledger's disk
+
+**Problem.** PostgreSQL believes zeros. A blank block of a table is an unused one, despite checksums, and a blank commit log says that nothing committed. One such block on one of three disks lost done
+jobs on all three ([N940](bugs/N940-a-blank-block-of-the-ledger.md), [N942](bugs/N942-a-blank-commit-log.md)), since replicas repeat whatever the primary does to its blocks.
+
+**Rule.** Whatever PostgreSQL has written needs a witness in another place, and a disk that contradicts its witness counts as empty (`bundled/postgres/damage.py`).
+
+| what | its witness |
+| --- | --- |
+| a table's block | an index, whose every entry must lead to a slot of its own |
+| an index's block | its parent and its left neighbour |
+| a transaction's outcome | a copy, and until that is made the write-ahead log |
+| a block that changed since the last checkpoint | none is needed, since recovery writes it anew |
+
+## The commit log
+
+| option | verdict |
+| --- | --- |
+| no used part may be zeros | A crash leaves zeros for good. Just after a new block has begun, it can leave nothing else, and a sound single ledger would then be told to restore. Kept only for a whole block. |
+| seal all files by hashes at each stop | It says nothing after a crash, or while a standby runs for months. |
+| compare the replicas | A single ledger has none, and an election has no primary to trust. |
+| ask PostgreSQL for each outcome | It reports commits that are not synced, as of unlogged tables, and a crash rightly undoes those. |
+| digests of the settled part | A multixact that is being made during a checkpoint is filled in afterwards, which would look like damage. |
+| a copy of the settled part | Chosen. Zeros may be filled in, and nothing else may change. It also finds flipped bits. |
+
+"Settled" ends at the checkpoint's oldest running transaction. Its next transaction will not do: that is read after the checkpoint's position is fixed, and recovery blanks a block that began in between.
+
+## While the primary runs
+
+A search every minute leaves a gap, in which the primary may read a block that has just gone blank ([R21](bugs/R21-blank-blocks-that-are-not-seen.md)).
+
+| option | verdict |
+| --- | --- |
+| have PostgreSQL refuse blank blocks | It has no such setting and no hook at that place, and makes blank blocks itself when a table grows. |
+| intercept its reads by a preloaded library | It must know which blocks are rightly blank, through every truncation, and it is no public interface. |
+| a trigger that refuses the first row of a lost block | The block's change is replicated although the transaction fails. |
+| compare each fetched row's key | It stops one wrong answer, and neither `not-found` nor the loss. |
+| compare indexes and tables in SQL | A scan marks the entries of a blank block as dead, which destroys the evidence. |
+| hold the tables in PostgreSQL's memory | Done for those of up to 32 MB, the most that a scan keeps. A million jobs take 4 GB. |
+| find a block that was filled again | Done, by its rows with two keys. The service then stops instead of answering wrongly for ever. |
+
+## False alarms
+
+One would stop a sound service, so we searched PostgreSQL 18 and 15 in a loop under inserts, deletions, vacuums, rewrites, checkpoints and kills. In 1,095 searches and 86 kills there was none.
+
+Reading found one in the former search: after a crash between the emptying of a rewritten table and of its index, the table seemed lost. The log now tells that it was dropped. A key that is seen twice
+is no damage either, since a split of an index may have reached the disk by half.
+
+A search takes about 2 s for a million rows on a busy machine, and each start and failover waits for one.
