@@ -14,7 +14,6 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N911 | [After all store nodes were down, one that does not return stops the replicated store](N911-the-store-waits-for-a-dead-node.md) | a testing model |
 | N912 | [A deleted cohort's sample IDs stay in the ledger's files beyond `policy.erase_within_s`](N912-deleted-ids-stay-in-the-ledgers-log.md) | a testing model |
 | N913 | [Under `kinmul up --ray`, any user of that Ray can read the administrator's token](N913-rays-users-read-the-token.md) | a testing model |
-| N942 | [A blank block in a ledger disk's commit log loses confirmed changes without an error](N942-a-blank-commit-log.md) | a testing model |
 | R20 | [A user who comes under a public name gets only one gateway](R20-public-names-get-one-gateway.md) | a testing model |
 | R21 | [A blank block of the ledger can still go unseen for a time](R21-blank-blocks-that-are-not-seen.md) | a testing model |
 
@@ -22,6 +21,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
+| N942 | [A blank block in a ledger disk's commit log loses confirmed changes without an error](N942-a-blank-commit-log.md) | a testing model |
 | W1 | [A heading in a `.fam` shifts every ID](W1-heading-in-a-fam.md) | a reviewing model |
 | W2 | [Two cohorts divide a list from a pipe between them](W2-list-from-a-pipe.md) | a reviewing model |
 | W3 | [An interrupted download leaves the old matrix under the new IDs](W3-interrupted-download.md) | a reviewing model |
@@ -457,3 +457,4 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N914 | [The test of an impostor at a gateway's port fails on a busy machine](N914-the-impostors-test-minds-a-probe.md) | a testing model |
 | N940 | [One blank block on one ledger disk loses done jobs, and gives another job's table](N940-a-blank-block-of-the-ledger.md) | a testing model |
 | N941 | [One flipped bit on one ledger disk crashes every coordinator](N941-one-bit-of-the-ledger-crashes-coordinators.md) | a testing model |
+| N1080 | [Blank blocks of indexes and of `totals`, and those that were filled again, go unseen](N1080-blank-blocks-that-were-not-searched.md) | a testing model |
