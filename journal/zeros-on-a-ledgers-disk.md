@@ -27,7 +27,7 @@ jobs on all three ([N940](bugs/N940-a-blank-block-of-the-ledger.md), [N942](bugs
 
 ## While the primary runs
 
-A search every minute leaves a gap, in which the primary may read a block that has just gone blank ([R21](bugs/R21-blank-blocks-that-are-not-seen.md)).
+A search every minute leaves a gap, in which the primary may read a block that has just gone blank ([N1081](bugs/N1081-a-block-goes-blank-under-the-running-ledger.md)).
 
 | option | verdict |
 | --- | --- |

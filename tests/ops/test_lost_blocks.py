@@ -138,7 +138,7 @@ def test_a_small_table_keeps_its_rows_if_the_disk_loses_them_while_postgresql_ru
         assert damage.examine_running(server)
 
 
-@open_bug("R21")
+@open_bug("N1081")
 def test_a_large_table_keeps_its_rows_if_the_disk_loses_them_while_postgresql_runs(server):
     ask(server, "ALTER SYSTEM SET shared_buffers = 256", "INSERT INTO t SELECT generate_series(1000, 99999)")
     ask(server, "ANALYZE t")
