@@ -15,12 +15,13 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N912 | [A deleted cohort's sample IDs stay in the ledger's files beyond `policy.erase_within_s`](N912-deleted-ids-stay-in-the-ledgers-log.md) | a testing model |
 | N913 | [Under `kinmul up --ray`, any user of that Ray can read the administrator's token](N913-rays-users-read-the-token.md) | a testing model |
 | R20 | [A user who comes under a public name gets only one gateway](R20-public-names-get-one-gateway.md) | a testing model |
-| R21 | [A blank block of the ledger can still go unseen for a time](R21-blank-blocks-that-are-not-seen.md) | a testing model |
+| N1081 | [A block of a large table that goes blank under the running ledger is noticed only after some minutes](N1081-a-block-goes-blank-under-the-running-ledger.md) | a testing model |
 
 ## Settled
 
 | | bug | found by |
 | --- | --- | --- |
+| R21 | [A blank block of the ledger can still go unseen for a time](R21-blank-blocks-that-are-not-seen.md) | a testing model |
 | N942 | [A blank block in a ledger disk's commit log loses confirmed changes without an error](N942-a-blank-commit-log.md) | a testing model |
 | W1 | [A heading in a `.fam` shifts every ID](W1-heading-in-a-fam.md) | a reviewing model |
 | W2 | [Two cohorts divide a list from a pipe between them](W2-list-from-a-pipe.md) | a reviewing model |
