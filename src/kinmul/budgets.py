@@ -29,7 +29,6 @@ class Room(msgspec.Struct, frozen=True):
     capacity: int | None = None
     free: int | None = None  # by the ledger's count or the store's own measurement, whichever is less
     unreserved: int | None = None  # by the ledger's count alone
-    largest: int | None = None  # table that may be stored
 
     def lacking(self, wants: int, has: int = 0) -> int:
         """How many more bytes must be free for a budget to go from `has` to `wants`."""

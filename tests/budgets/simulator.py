@@ -64,7 +64,7 @@ class Store:
     def room(self):
         unreserved = CAPACITY - sum(self.cohorts) - sum(job.budget for job in self.jobs)
         self.deleted = [(at, size) for at, size in self.deleted if at + self.lag_s > self.now]
-        return Room(CAPACITY, unreserved - sum(size for _, size in self.deleted), unreserved, LARGEST)
+        return Room(CAPACITY, unreserved - sum(size for _, size in self.deleted), unreserved)
 
     def _expiring(self, within_s):
         tables = [

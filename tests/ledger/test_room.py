@@ -8,8 +8,8 @@ from msgspec.structs import replace
 from kinmul.errors import Refused
 from kinmul.ledger import Ledger
 from kinmul.ledger.records import room
-from kinmul.ledger.records.ownership import JobProgress
-from tests.ledger.desk import TILES, Desk
+from kinmul.ledger.records.ownership import Fenced, JobProgress
+from tests.ledger.desk import TILES, Desk, job_request
 
 
 async def started(desk: Desk, through: Ledger | None = None, **limits: int) -> list[str]:
@@ -64,6 +64,29 @@ async def test_a_table_that_cannot_fit_beside_its_own_cohort_is_refused(desk: De
     with pytest.raises(Refused, match="none over 370 beside its cohorts"):
         await desk.job(cohort, size=371)
     assert [(await desk.job(cohort, size=370)).id] == await started(desk)
+
+
+async def test_an_answer_that_outgrows_the_room_beside_its_own_cohort_fails(desk: Desk, ledger: Ledger):
+    room.report(desk.server.config, 500, 500, 500)
+    job = await desk.job(minimum=1, size=10)
+    [claim] = await desk.claim()
+    with pytest.raises(Fenced):
+        await ledger.ownership.commit(
+            job.id, claim.epoch, [replace(TILES[0], size=371)], JobProgress(), finished=False
+        )
+    assert (await ledger.jobs.get("ann", job.id)).state == "failed"
+
+
+@pytest.mark.parametrize("kept_by_a_reuser", [False, True])
+async def test_reuse_does_not_renew_a_table_whose_room_a_job_waits_for(desk: Desk, kept_by_a_reuser: bool):
+    cohort, ledger = await desk.cohort(), desk.open(store_bytes=1000, keep_tables_s=600)
+    source = first = await desk.finished(cohort, ledger)
+    if kept_by_a_reuser:
+        source = (await ledger.jobs.reuse(job_request(cohort), first)).id
+        await ledger.jobs.delete("ann", first)
+    await desk.job(cohort, size=700, through=ledger)
+    assert await started(desk, ledger) == []
+    assert await ledger.jobs.reuse(job_request(cohort), source) is None
 
 
 async def test_a_job_that_no_tables_going_would_help_holds_nobody_back(desk: Desk, ledger: Ledger):

@@ -111,9 +111,17 @@ SELECT {_STATE}, {_OWNERLESS}, {LARGEST_QUEUED} AS largest_queued, {ANY_STOPPED}
 
 
 def _expiring(done: str, running: str) -> str:
+    """A table goes with the last job that reads it, and a reuse counts as a new grant."""
     return f"""(SELECT json_build_object('size', coalesce(sum(table_bytes), 0), 'passed',
             coalesce(sum(table_bytes) FILTER (WHERE granted_at >= (SELECT since FROM room_turn)), 0))
-        FROM (SELECT table_bytes, granted_at FROM jobs WHERE {done} AND NOT deleted
+        FROM (SELECT made.table_bytes, greatest(made.granted_at, readers.accepted_at) AS granted_at
+            FROM (SELECT table_id, max(accepted_at) AS accepted_at FROM (
+                SELECT table_id, accepted_at FROM jobs WHERE {done} AND NOT deleted OFFSET 0) AS due
+                GROUP BY table_id) AS readers,
+            LATERAL (SELECT table_bytes, granted_at FROM jobs WHERE id = readers.table_id OFFSET 0) AS made
+            WHERE NOT EXISTS (SELECT FROM (
+                SELECT deleted, expires_at FROM jobs WHERE table_id = readers.table_id OFFSET 0) AS others
+                WHERE NOT deleted AND ({done}) IS NOT TRUE OFFSET 0)
             UNION ALL SELECT table_bytes, granted_at FROM jobs
             WHERE state = 'running' AND waits_for_bytes IS NULL AND {_HAS_WORKERS} AND {running}
         ) AS tables)"""

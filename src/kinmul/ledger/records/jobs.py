@@ -251,9 +251,11 @@ ON CONFLICT DO NOTHING;
 {_ACCEPTED}
 """
 
+# Reuse keeps a table for another period. So it passes a job that has the turn, as a new table would.
+_MAY_PASS = "(j.expires_at IS NULL OR t.table_bytes <= ALL (SELECT largest_passing FROM room_turn))"
 _REUSE = f"""
 {_LOCK_ATTEMPT}
-WITH source AS (SELECT t.* {_REUSABLE} AND j.id = %(source)s FOR SHARE OF j)
+WITH source AS (SELECT t.* {_REUSABLE} AND j.id = %(source)s AND {_MAY_PASS} FOR SHARE OF j)
 INSERT INTO jobs ({_REQUEST}, {_HOW}, ended_at, expires_at)
 SELECT {_REQUESTED}, id, content <> %(content)s, plan, {_GRID}, stripes, needs, 0, 0, 0, 0, 'done',
     clock_timestamp(), clock_timestamp() + make_interval(secs => %(keep_s)s)
@@ -353,7 +355,7 @@ class Jobs:
         raise await self._why_not(values)
 
     async def reuse(self, request: JobRequest, source_id: str) -> JobRecord | None:
-        """A job that is done from the start, or None if the source or a cohort has just gone."""
+        """A job that is done from the start. None if its source or a cohort has gone, or must make room."""
         return next(iter(await self._records(_REUSE, self._values_of(request) | {"source": source_id})), None)
 
     async def withdraw(self, user: str, attempt: str) -> None:

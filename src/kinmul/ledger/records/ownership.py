@@ -13,7 +13,7 @@ from kinmul.errors import KinmulError, Unavailable
 from kinmul.ledger.database import Database, Row, as_json
 from kinmul.ledger.records.claims import BEGUN, LAPSED, READABLE, TRIES, Claims, guard, seconds
 from kinmul.ledger.records.limits import ONE_AT_A_TIME, backlog_limit, outgrown
-from kinmul.ledger.records.room import GRID_SIZE, HAS_MINIMUM, STORE_REFUSES, configured_bytes
+from kinmul.ledger.records.room import GRID_SIZE, HAS_MINIMUM, STORE_REFUSES, configured_bytes, largest_beside
 from kinmul.planning.plan import Plan
 from kinmul.protocol.tiles import VerifiedTile
 
@@ -192,6 +192,7 @@ FAIL = fail("%(reason)s")
 _STOP = f"UPDATE jobs SET waits_for_bytes = %(wants)s, epoch = epoch + 1, lease_until = NULL WHERE {_HELD}"
 _WITHIN_QUOTA = "(%(quota)s = 0 OR stored_bytes(user_name) - table_bytes + %(wants)s <= %(quota)s)"
 _OVER_QUOTA = f"{FAIL} WHERE {_HELD} AND table_bytes < %(wants)s AND NOT {_WITHIN_QUOTA};"
+_LARGEST = f"SELECT (SELECT {largest_beside('jobs.a, jobs.b')} FROM jobs WHERE id = %(id)s) AS bytes"
 _RAISE_BUDGET = f"UPDATE jobs SET table_bytes = greatest(table_bytes, %(wants)s) WHERE {_HELD}"
 
 # A part that is sent again may have grown meanwhile, and the two may arrive in either order.
@@ -374,6 +375,7 @@ class Ownership:
         limits, per_user = self._limits(), self._config.policy.running_jobs_per_user
         quota, reason = limits["quota"], outgrown(limits["quota"], limits["room"])
         no_job: Row = {"limit": 0, "per_user": per_user, "size_class": None, "lease_s": 0, "overdue": []}
+        [largest] = await self._database.run(_LARGEST, limits | held, confirm=False)
         for _ in range(TRIES):
             allocator, room = await self._claims.allocator(limits | no_job)
             # Headroom would count against a quota, and could fail another job of the same user.
@@ -381,7 +383,7 @@ class Ownership:
             lock, has_room, least_free = guard(allocator, room)
             if budget is not None:
                 change = f"{_RAISE_BUDGET} AND {has_room}"
-            elif room.largest is not None and ask.wants > room.largest:
+            elif largest["bytes"] is not None and ask.wants > largest["bytes"]:
                 change = f"{FAIL} WHERE {_HELD}"
             else:
                 change = _STOP

@@ -69,17 +69,30 @@ UPLOAD_FITS = f"""coalesce(
 # the tenth that it needs to start, and another for its own cohorts and the measurement's margin.
 _WHOLE = f"least(nullif(%(room)s::bigint, 0), (SELECT disk_bytes {_MEASURED}))"
 LARGEST_TABLE = f"{_WHOLE} / {SPARE} * {SPARE - 2}"
-# A job's cohorts stay until it ends. If they take more than that tenth, it must fit into what they leave.
-LARGEST_BESIDE_COHORTS = f"""(
-    SELECT least({LARGEST_TABLE}, greatest(rest - {_WHOLE} / {SPARE}, rest / {SPARE + 1}))
-    FROM (SELECT {_WHOLE} - least({_WHOLE}, coalesce(sum(size_bytes), 0)::bigint) AS rest
-        FROM cohorts WHERE id IN (%(a)s, %(b)s)) AS beside)"""
+
+
+def largest_beside(cohorts: str) -> str:
+    """The largest table of a job on these cohorts, or NULL if the store's size is unknown.
+
+    They stay until it ends, with a view's parent and all earlier versions, and may take more than that tenth.
+    """
+    parent = "CASE WHEN choice IS NOT NULL THEN coalesce(view_of, parent) END"
+    inputs = f"SELECT unnest(ARRAY[id, {parent}]) AS id FROM cohorts WHERE id IN ({cohorts})"
+    size = "CASE state WHEN 'ready' THEN size_bytes ELSE coalesce(chunk_bytes, size_bytes) END"
+    kept = f"""(SELECT coalesce(sum({size}), 0)::bigint FROM cohorts
+        WHERE id = ANY (ARRAY(WITH inputs AS ({inputs})
+            SELECT id FROM inputs UNION SELECT earlier_versions(id) FROM inputs)))"""
+    return f"""(SELECT least({LARGEST_TABLE}, greatest(rest - whole / {SPARE}, rest / {SPARE + 1}, 0))
+        FROM (SELECT whole, whole - {kept} AS rest FROM (SELECT {_WHOLE} AS whole OFFSET 0) AS store
+            WHERE whole IS NOT NULL OFFSET 0) AS beside)"""
+
+
+LARGEST_BESIDE_COHORTS = largest_beside("%(a)s, %(b)s")
 TABLE_CAN_FIT = f"coalesce(%(size)s <= {LARGEST_BESIDE_COHORTS}, true)"
 
 ROOM = f"room AS MATERIALIZED (SELECT {CAPACITY} AS capacity, {FREE} AS free)"
 AS_ROOM = f"""(SELECT json_build_object(
-        'capacity', capacity, 'free', {_free("unreserved")}, 'unreserved', unreserved,
-        'largest', {LARGEST_TABLE})
+        'capacity', capacity, 'free', {_free("unreserved")}, 'unreserved', unreserved)
     FROM (SELECT capacity, capacity - {RESERVED} AS unreserved
         FROM (SELECT {CAPACITY} AS capacity OFFSET 0) AS store OFFSET 0) AS counted)"""
 LARGEST_QUEUED = "(SELECT coalesce(max(table_bytes), 0) FROM jobs WHERE state = 'queued')"
