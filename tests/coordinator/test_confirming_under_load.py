@@ -111,7 +111,7 @@ async def test_a_repeated_request_is_answered_from_memory_unless_it_went_badly(s
 
 async def test_any_number_of_frozen_workers_is_passed(service):
     service.open.set()
-    service.frozen = set(list(service.sessions)[1:])
+    service.frozen = set(list(service.sessions)[2:])  # it takes two to agree
     assert (await service.confirm()).samples == CHUNKS * len(CHUNK)
 
 

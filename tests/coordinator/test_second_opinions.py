@@ -63,14 +63,26 @@ async def test_two_machines_outvote_a_third(lie, place):
 
 
 @pytest.mark.parametrize("place", [0, 1])
-async def test_of_two_machines_the_one_that_can_read_a_chunk_is_believed(place):
-    assert (await Machines(2, place, LIES["calls it bad"]).confirm()).missing == 0
+@pytest.mark.parametrize("lie", ["calls it bad", "fails"])
+async def test_an_upload_is_neither_confirmed_nor_refused_if_only_one_machine_can_read_it(
+    monkeypatch, lie, place
+):
+    monkeypatch.setattr(confirming, "SECOND_S", 0.2)
+    service = Machines(2, place, LIES[lie])
+    with pytest.raises(Unavailable):
+        await service.confirm()
+    service.faulty = None
+    assert (await service.confirm()).missing == 0 and not service.banned
 
 
-async def test_an_upload_goes_on_while_the_only_other_machine_is_down():
-    service = Machines(2, 1, MISCOUNT)
+async def test_a_lone_machines_count_is_not_stored_while_the_other_is_down():
+    service = Machines(3, 0, MISCOUNT)
     for session in service.sessions.values():
-        session.live = session.member.machine != service.faulty
+        session.live = session.member.machine == service.faulty
+    with pytest.raises(Unavailable, match="two machines must agree on the calls of chunk 0"):
+        await service.confirm()
+    for session in service.sessions.values():
+        session.live = True
     assert (await service.confirm()).missing == 0
 
 
@@ -89,17 +101,3 @@ async def test_a_passing_miscount_on_one_of_two_machines_is_not_remembered(monke
         chunk_counts, "count", lambda *given: (0, 1) if next(counts) == once else measure(*given)
     )
     assert (await service.confirm()).missing == 0
-
-
-async def test_not_every_chunk_waits_long_for_a_second_machine_that_cannot_count(monkeypatch):
-    monkeypatch.setattr(confirming, "SECOND_S", 0.2)
-    monkeypatch.setattr(confirming, "HURRIED_S", 0.05)
-    service, allowed = Machines(2, 1, LIES["fails"]), []
-    confirmer = confirming.Confirmer(service, service, service, 2)
-    call = confirmer._recounting.call
-    confirmer._recounting.call = lambda *given, timeout_s: (
-        allowed.append(timeout_s) or call(*given, timeout_s=timeout_s)
-    )
-    for cohort in "abc":
-        await confirmer.confirm(cohort, len(CHUNK), MARKERS, [digest(CHUNK)])
-    assert allowed == [0.2, 0.05, 0.05]

@@ -44,13 +44,14 @@ async def worker(stack, machine, routes=None, config=CONFIG, **fields):
     )
 
 
-async def recorded(stack, *pool):
+async def recorded(stack, *pool, left=()):
     """What the ledger is told once the store has the chunk."""
-    ledger = AsyncMock()
+    ledger, members = AsyncMock(), AsyncMock()
+    members.all.return_value, members.machines.return_value = pool, {*left, *(each.machine for each in pool)}
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(uploading, "UploadChunks", lambda *_: ledger)
         patch.setattr(uploading, "ChunkWriter", lambda _: AsyncMock())
-        patch.setattr(uploading, "Members", lambda _: SimpleNamespace(all=AsyncMock(return_value=pool)))
+        patch.setattr(uploading, "Members", lambda _: members)
         intake = uploading.Intake(CONFIG, GATEWAY, None)
     stack.push_async_callback(intake._keepers._http.close)
     await intake.take(UPLOAD, 0, PACKED, DIGEST)
@@ -90,6 +91,12 @@ async def test_only_a_trusted_worker_on_another_machine_is_asked(stack):
     fit = await worker(stack, "there")
     assert await recorded(stack, *unfit, fit) == [CountedChunk(0, DIGEST, 8, 1000)]
     assert fit.inputs.adopt.called and not any(each.inputs.adopt.called for each in unfit)
+
+
+async def test_the_gateways_own_machine_counts_again_only_if_the_pool_has_no_other(stack):
+    here = await worker(stack, "here")
+    assert await recorded(stack, here, left=["there"]) == []
+    assert await recorded(stack, here) == [CountedChunk(0, DIGEST, 8, 1000)]
 
 
 @pytest.mark.parametrize("wrong", [0, 1])

@@ -65,7 +65,9 @@ class Keepers:
                 return
             pool = [each for each in await self._members.all() if each.protocol == PROTOCOL]
             self._homes = Homes([each.address for each in pool])
-            elsewhere = [each for each in pool if each.machine != self._machine] or pool
+            elsewhere = [each for each in pool if each.machine != self._machine]
+            if pool and not elsewhere and await self._members.machines() == {self._machine}:
+                elsewhere = pool  # and not merely because the other machines have left
             self._counters = {
                 each.name for each in elsewhere if each.quarantined is None and not each.draining
             }

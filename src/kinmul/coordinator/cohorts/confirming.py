@@ -38,8 +38,7 @@ from kinmul.store.client import Store
 CHUNKS_PER_STORE = 10  # at once, over all coordinators: more would only queue in the store, and look late
 LATE_S = 0.2  # the least wait before a second worker is asked, and how often the first is probed
 DEADLINE_S = 45.0
-SECOND_S = 10.0  # for another machine's answer, which an upload can do without
-HURRIED_S = 0.5  # instead, for as long as none comes, or each chunk would wait for a machine that is sick
+SECOND_S = 20.0  # for another machine's answer. The reason must reach the client, which waits for 30 s
 MOST_BAD = 100
 REMEMBERED = 1 << 15  # chunks. One that is forgotten is asked about again, and its worker may still know
 
@@ -53,7 +52,6 @@ class Confirmer:
         self._engine = engine
         self._store = store
         self._jury = Jury(pool, engine, members, LATE_S / 2)
-        self._second_s = SECOND_S
         self._width = round(CHUNKS_PER_STORE * max(2, stores))
         self._policy = Policy("worker", min_delay_s=LATE_S, in_flight=self._width)
         self._recounting = Policy("worker", min_delay_s=LATE_S, in_flight=self._width)
@@ -168,9 +166,9 @@ class Confirmer:
         return result
 
     async def _agreed(self, request: Confirm) -> Confirmed:
-        """The answer that two machines give. If no other answers, an upload goes on with one machine's word.
+        """The counts that two machines give.
 
-        A wrong count could only make jobs fail or be refused: their checks do not rely on it.
+        One machine's word is enough only to have the chunk sent again, if no other answers.
         """
         question = Question(
             f"the calls of chunk {request.index:,}",
@@ -179,16 +177,12 @@ class Confirmer:
             finding=lambda answer: None if answer.bad else answer,  # a bad one may have been sent meanwhile
         )
         try:
-            agreed = await self._jury.agreed(question)
+            return await self._jury.agreed(question)
         except NoAgreement as lack:
-            answers: list[Confirmed] = sorted(lack.answers.values(), key=lambda each: bool(each.bad))
-            if lack.timed_out and answers:
-                self._second_s = HURRIED_S
-            if not answers or len({each for each in answers if not each.bad}) > 1:
+            answers: list[Confirmed] = list(lack.answers.values())
+            if not (answers and all(each.bad for each in answers)):
                 raise
             return answers[0]
-        self._second_s = SECOND_S
-        return agreed
 
     def _call(self, request: Confirm, answers: Sequence[Confirmed]) -> Call[Confirmed]:
         stored, key = any(not each.bad for each in answers), keys.cohort_chunk(request.cohort, request.digest)
@@ -209,8 +203,7 @@ class Confirmer:
         if not answers:
             return Call("confirm", request, read, self._policy, DEADLINE_S, wait_s=DEADLINE_S)
         policy = self._recounting if stored else self._policy
-        timeout_s = self._second_s if stored and len(answers) == 1 else SECOND_S
-        return Call("confirm", replace(request, second=stored), read, policy, timeout_s)
+        return Call("confirm", replace(request, second=stored), read, policy, SECOND_S)
 
     def _homes_of(self, digest: str) -> list[str]:
         """The live workers to ask, best first, and alike at every coordinator."""
