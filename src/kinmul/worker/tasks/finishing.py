@@ -8,12 +8,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.analyses import storage
+from kinmul.analyses.interface import ExactTile
 from kinmul.check import freivalds
 from kinmul.data.chunks import digest
 from kinmul.planning.plan import Plan
 from kinmul.protocol.replies import Bytes, Piece, Tag
 from kinmul.worker.resources.turns import Effort, Threads
-from kinmul.worker.tasks import reducing, sketching
+from kinmul.worker.tasks import reducing, restating, sketching
 from kinmul.worker.tasks.batches import Finished
 from kinmul.worker.tasks.context import JobContext
 from kinmul.worker.tasks.packing import (
@@ -46,7 +47,8 @@ async def finish(
 def _select(context: JobContext, tile: int, products: Products) -> Finished:
     """One pass packs the product and finds its large entries."""
     parcel = Parcel(products, context.plan.reducer.least_entry)
-    return _store(context, tile, reducing.of_large(context, tile, parcel.large, products), parcel.close)
+    reduced = reducing.laid_out(context, reducing.of_large(context, tile, parcel.large, products))
+    return _store(context, tile, reduced, parcel.close)
 
 
 def _store(
@@ -73,16 +75,24 @@ async def _check(context: JobContext, tile: int, piece: Piece, effort: Effort) -
     def compare(reduced: NDArray[np.generic]) -> str | None:
         return digest(reduced.data.cast("B")) if has_stored(plan, piece, reduced) else None
 
+    def reduce(exact: ExactTile) -> str | None:
+        if entries := compare(reduced := reducing.laid_out(context, exact)):
+            restating.require_right(plan.reducer, exact, reduced)
+        return entries
+
     if plan.reducer.least_entry > 0:
         [packed], room = bit_packed(plan, piece), most_large(math.prod(plan.tile_shape))
         if outcome := await sketching.passes_packed(context, tile, packed, room, effort):
             if not outcome.passed:
                 return None
-            return await threads.run(effort, lambda: compare(reducing.of_large(context, tile, outcome.large)))
+            return await threads.run(effort, partial(reduce, reducing.of_large(context, tile, outcome.large)))
     products = await threads.run(effort, lambda: unpack(plan, piece))
     if not await sketching.passes(context, tile, products, effort):
         return None
-    return await threads.run(effort, partial(compare, await reducing.reduce(context, tile, products, effort)))
+    if plan.reducer.stores_product:
+        return await threads.run(effort, partial(compare, np.ascontiguousarray(products[0])))
+    exact = await reducing.as_checked(context, tile, products, effort)
+    return await threads.run(effort, partial(reduce, exact))
 
 
 def searches_agree(plan: Plan, tag: Tag, products: Products) -> bool:

@@ -14,7 +14,7 @@ from kinmul.arithmetic.kernel import Entries
 from kinmul.check.sums import count_codes
 from kinmul.errors import KinmulError
 from kinmul.worker.resources.turns import Effort, Threads
-from kinmul.worker.tasks import marker_counts, screening, sketching
+from kinmul.worker.tasks import marker_counts, restating, screening, sketching
 from kinmul.worker.tasks.context import JobContext
 from kinmul.worker.tasks.packing import Products
 from kinmul.worker.tasks.relating.checking import Checker
@@ -44,23 +44,30 @@ async def reduce(context: JobContext, tile: int, products: Products, effort: Eff
     """What the tile's stored bytes must expand to, as a checker finds it."""
     if context.plan.reducer.stores_product:
         return np.ascontiguousarray(products[0])
+    return await _lay_out(context, await as_checked(context, tile, products, effort), effort)
+
+
+async def as_checked(context: JobContext, tile: int, products: Products, effort: Effort) -> ExactTile:
+    """What the reducer is given, by the check's own screens and counts."""
     exact = await _exact(context, tile, products, effort)
     if context.plan.model:
-        exact = await Checker(context, effort).finish(exact, tile)
-    elif len(products) < context.plan.most_products:
-        exact = replace(
-            exact, recounted=await sketching.recount(context, tile, products[0], exact.counts, effort)
-        )
-    return await _lay_out(context, exact, effort)
+        return await Checker(context, effort).finish(exact, tile)
+    if len(products) < context.plan.most_products:
+        recounted = await sketching.recount(context, tile, products[0], exact.counts, effort)
+        return replace(exact, recounted=recounted)
+    return exact
 
 
 def of_large(
     context: JobContext, tile: int, large: NDArray[np.int32] | None, products: Sequence[Entries] = ()
-) -> NDArray[np.generic]:
-    """As `reduce`, for a reducer with a `least_entry`: from the large entries, or else from the products."""
+) -> ExactTile:
+    """What a reducer with a `least_entry` is given: the large entries, or else the products."""
     plan = context.plan
-    exact = ExactTile(products, *plan.samples_of(tile), plan.markers, large=large)
-    return context.equipment.drill.reduced(plan.reducer.laid_out(exact))
+    return ExactTile(products, *plan.samples_of(tile), plan.markers, large=large)
+
+
+def laid_out(context: JobContext, exact: ExactTile) -> NDArray[np.generic]:
+    return context.equipment.drill.reduced(context.plan.reducer.laid_out(exact))
 
 
 async def _exact(context: JobContext, tile: int, products: Products, effort: Effort) -> ExactTile:
@@ -75,10 +82,7 @@ async def _exact(context: JobContext, tile: int, products: Products, effort: Eff
 
 
 async def _lay_out(context: JobContext, exact: ExactTile, effort: Effort) -> NDArray[np.generic]:
-    plan, equipment = context.plan, context.equipment
-    return await equipment.tile_threads.run(
-        effort, lambda: equipment.drill.reduced(plan.reducer.laid_out(exact))
-    )
+    return await context.equipment.tile_threads.run(effort, partial(laid_out, context, exact))
 
 
 async def _counts(context: JobContext, side: int, span: range, effort: Effort) -> NDArray[np.int64]:
@@ -97,19 +101,19 @@ async def _counts(context: JobContext, side: int, span: range, effort: Effort) -
 
 async def _totals(context: JobContext, side: int, span: range, effort: Effort) -> NDArray[np.int64]:
     """What centres these samples."""
-    threads, counts = context.equipment.tile_threads, await marker_counts.fetch(context, effort)
+    threads = context.equipment.tile_threads
+    counts = np.frombuffer(await marker_counts.fetch(context, effort), "<i4").reshape(-1, 4)
     async with context.counting:
-        make = partial(Centring.of, np.frombuffer(counts, "<i4").reshape(-1, 4))
+        make = partial(Centring.of, counts)
         centring = context.centring = context.centring or await threads.run(effort, make)
 
     async def add_up() -> NDArray[np.int64]:
-        return np.concatenate(
-            [
-                await threads.run(effort, partial(centring.totals, part))
-                async for _, parts in sketching.read(context, side, span, effort)
-                for part in parts
-            ]
-        )
+        totals: list[NDArray[np.int64]] = []
+        async for _, parts in sketching.read(context, side, span, effort):
+            totals += [await threads.run(effort, partial(centring.totals, part)) for part in parts]
+        last = parts[-1][-1], totals[-1][-1]
+        await threads.run(effort, partial(restating.require_centring, centring, counts, *last))
+        return np.concatenate(totals)
 
     return await context.of_band("totals", side, span, add_up)
 
