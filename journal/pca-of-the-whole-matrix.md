@@ -23,7 +23,7 @@ Beyond a pool's room the job is refused, and names `--approx`. Falling back by i
 - Each part has two keepers, on different machines, and a leader takes a product only if their bytes agree. If they differ, a third makes the part, and the odd one is accused.
 - Twins sum alternate tiles, and check each other's by Freivalds' test. So each pair is summed once.
 - A square of 256² is multiplied in a fixed order, and its sums are rounded to 64-bit integers. So the bits depend on neither the parts nor the threads.
-- **These steps are not coded.** A slow keeper slows the job. One that is lost, or lags for as long as its part took to make, is replaced, which takes about twice that time.
+- **These steps were not coded at first.** A slow keeper slowed the job, and a lost one was replaced in twice the time that its part took to make. [A third keeper](#three-keepers) came later.
   That is why up to 5,000 samples each leader still counts for itself, and searches by coded steps.
 
 ## Against plink2
@@ -47,3 +47,18 @@ So **the aim of five times is missed**: it is about 1.7 for the exact answer, an
 - **Packing a thin matrix in the thread that made it** spares one of a step's four changes of thread. `--approx` then took 14.1, 13.1 and 12.6 s, which lies within the noise, so it was dropped. The exact runs above had it too.
 - Doing a small step's algebra and check on the event loop, or both on one thread, was tried on a host so busy that five of six runs timed out. The sixth had no baseline beside it. That question is open.
 - **A wrong guess:** that the kernel's `weighted_product` could make S. It is for small weights, and with 16 bits it took 50 s a tile.
+
+## Three keepers
+
+The default PCA waited for one slow worker ([N1122](bugs/N1122-a-slow-keeper-slows-an-exact-pca.md)). Only the last option was built.
+
+| option | why not, or why |
+| --- | --- |
+| A parity of the parts | A product is rounded square by square, so it is not linear, and a decoded one would have other bits. |
+| Go on with one keeper's reply, and have it confirmed later | The confirmation still needs the part made again, and making is two thirds of the job. |
+| Copy a lost part from its twin | The twin keeps only rounded quotients, which Freivalds' test cannot check. Both keepers would rest on one machine. |
+| Add a third keeper to each pair | Some workers would keep two parts, and be the slow ones. |
+| **Fewer parts, each with three keepers who sum a third of it** | Each pair is still summed once, and any two replies suffice. |
+
+The third copy is left out where it has no room, since refusing would end jobs that ran before. There, and with two slow keepers, lateness adds up: once a part has been waited for as long as it took to make, a stand-in makes it in the background.
+A request that was not needed is left to end. So a slow keeper gets no backlog, and a faulty one is caught although it always answers last.

@@ -1,5 +1,6 @@
 """PCA of a relationship matrix that the pool keeps: its numbers, its plan, and its keepers in one process."""
 
+import asyncio
 import itertools
 from collections import Counter
 from dataclasses import replace as with_fields
@@ -95,13 +96,17 @@ def test_a_matrix_that_the_pool_cannot_keep_is_refused():
         plan_steps(request(41_000), Census(pool(6)))
 
 
-@pytest.mark.parametrize(("samples", "workers", "per_machine"), [(5001, 3, 2), (200_000, 600, 8)])
-def test_parts_fit_their_keepers_who_are_on_two_machines(samples, workers, per_machine):
+@pytest.mark.parametrize(
+    ("samples", "workers", "per_machine", "copies"),
+    [(5001, 3, 2, 2), (200_000, 600, 8, 3), (31_000, 6, 1, 3), (39_000, 6, 1, 2)],
+)
+def test_parts_fit_their_keepers_who_are_on_different_machines(samples, workers, per_machine, copies):
     views = pool(workers, per_machine)
-    parts = kept_matrix.parts(request(samples), views)
-    twins = choose_twins(parts, views, Topology(frozenset(each.machine for each in views)))
-    assert 2 * samples**2 / parts < 1 << 30 and len({*itertools.chain(*twins)}) == 2 * parts
-    assert all(one.machine != other.machine for one, other in twins)
+    topology = Topology(frozenset(each.machine for each in views))
+    assert kept_matrix.copies(request(samples), views, topology) == copies
+    twins = choose_twins(parts := kept_matrix.parts(request(samples), views, copies), copies, views, topology)
+    assert 2 * samples**2 / parts < 1 << 30 and len({*itertools.chain(*twins)}) == copies * parts
+    assert all(len({each.machine for each in keepers}) == copies for keepers in twins)
 
 
 def bits(answer):
@@ -126,14 +131,15 @@ class Pool(test_leading.Pool):
         self.before(peer.name, wish)
         return await super().call(peer, wish)
 
-    async def lead(self, absent=(), parts_each=1):
+    async def lead(self, absent=(), parts_each=1, copies=2):
         all_ = test_leading.CREW
+        twins = all_[2:][:copies], all_[2 + copies :][:copies]
         asked = Lead(
             "j",
             1,
             PLAN,
             0,
-            Crew(all_[:2], all_[6:8], (all_[2:4], all_[4:6]) * parts_each, self.machines),
+            Crew(all_[:2], all_[6:8], twins * parts_each, self.machines),
             (),
             0,
             absent,
@@ -219,3 +225,66 @@ async def test_a_leader_keeps_the_matrix_itself_if_nobody_else_can(workers):
     workers.before = fail
     await workers.lead(absent=("w3", "w4", "w6", "w7"))
     assert workers.summed == {"leader": TILES}
+
+
+@pytest.mark.parametrize("step", [0, 6])
+async def test_of_three_keepers_one_may_stall_and_no_timeout_has_to_run_out(
+    workers, patient, monkeypatch, step
+):
+    def freeze(name, wish):
+        if name in ("w2", "w7") and isinstance(wish, AskKeeper) and wish.step >= step:
+            workers.frozen.add(name)
+            unanswered.append(name)
+
+    monkeypatch.setattr(asking, "SILENCE_S", 1e6)
+    workers.before, unanswered = freeze, []
+    said = await workers.lead(copies=3)
+    assert not said.repeated and not said.accused
+    assert 1 <= unanswered.count("w2") <= 2  # two steps are under way at a time, and no more pile up
+
+
+async def test_nor_is_a_part_made_again_if_one_of_three_stalls_before_it_is_made(workers, monkeypatch):
+    monkeypatch.setattr(asking, "PATIENCE_S", 1e6)
+    monkeypatch.setattr(asking, "SILENCE_S", 1e6)
+    workers.frozen.add("w3")
+    assert not (await workers.lead(copies=3)).repeated
+
+
+async def test_a_faulty_keeper_is_accused_though_it_always_answers_last(workers, patient, monkeypatch):
+    call, asked = workers.call, set()
+
+    async def last(peer, wish):
+        if isinstance(wish, AskKeeper):
+            asked.add(wish.step)
+            while peer.name == "w3" and wish.step == max(asked):
+                await asyncio.sleep(0.001)
+            while peer.name != "w3" and wish.step > min(asked) and not answered.is_set():
+                await answered.wait()
+        reply = await call(peer, wish)
+        if isinstance(wish, AskKeeper) and peer.name == "w3":
+            answered.set()
+        return reply
+
+    monkeypatch.setattr(asking, "SILENCE_S", 1e6)
+    workers.drills["w3"].name, workers.call, answered = "miscompute", last, asyncio.Event()
+    assert (await workers.lead(copies=3)).accused == ("w3",)
+
+
+def slow_down(workers, name, kind, seconds):
+    """Returns the requests that were delayed."""
+    call, delayed = workers.call, []
+
+    async def slowly(peer, wish):
+        if peer.name == name and isinstance(wish, kind):
+            delayed.append(wish)
+            await asyncio.sleep(seconds)
+        return await call(peer, wish)
+
+    workers.call = slowly
+    return delayed
+
+
+async def test_of_two_keepers_one_that_is_a_little_late_at_every_step_gets_a_stand_in(workers):
+    slow_down(workers, "w4", AskKeeper, 0.9 * asking.PATIENCE_S)
+    said = await workers.lead()
+    assert said.repeated and not said.accused

@@ -21,7 +21,7 @@ ORPHAN_S = 30.0  # for which a leader goes on without an owner, so that the next
 class Crew(Message, frozen=True):
     holders: tuple[Address, ...]  # by coding group, and then by point and part
     reserve: tuple[Address, ...] = ()  # who stand in for holders that do not answer
-    twins: tuple[tuple[Address, ...], ...] = ()  # the two keepers of each part of a relationship matrix
+    twins: tuple[tuple[Address, ...], ...] = ()  # the keepers of each part of a relationship matrix
     # If it has twins: all who may keep a part, each with its machine, or on a lone machine with its own name.
     machines: dict[str, str] = msgspec.field(default_factory=dict)
     is_cramped: bool = False  # it lacks keepers, so its parts are larger than their memory should hold
@@ -178,8 +178,7 @@ class Keep(Message, frozen=True, tag=True):
     leader: Address
     step: int
     part: MatrixPart
-    twin: Address | None = None  # who makes it too
-    half: int = 0  # with a twin, sum only the even tiles (0) or the odd ones (1)
+    twins: tuple[Address, ...] = ()  # all who make it together, if any do. They sum its tiles in turn
 
 
 class SumPairs(Message, frozen=True, tag=True):

@@ -66,13 +66,17 @@ def choose_roles(plan: Plan, workers: Sequence[WorkerView]) -> Roles:
 
 
 def choose_twins(
-    parts: int, workers: Sequence[WorkerView], topology: Topology
-) -> list[tuple[WorkerView, WorkerView]]:
-    """The two keepers of each part of a relationship matrix: on different machines, if there are any."""
+    parts: int, copies: int, workers: Sequence[WorkerView], topology: Topology
+) -> list[list[WorkerView]]:
+    """The keepers of each part of a relationship matrix: on so many machines, as far as there are any."""
     queue, twins = list(workers), []
     for _ in range(parts):
-        first = queue[0]
-        twins.append((first, next((each for each in queue if topology.spans_two([first, each])), first)))
+        chosen: dict[str, WorkerView] = {}
+        for worker in queue:
+            chosen.setdefault(topology.domain(worker), worker)
+            if len(chosen) == copies:
+                break
+        twins.append(list(chosen.values()))
         queue.sort(key=lambda each: any(each is twin for twin in twins[-1]))
     return twins
 

@@ -183,11 +183,9 @@ class SteppedJob:
         roomy = kept_matrix.keepers(plan, live)
         if not (workers := roomy or kept_matrix.keepers(plan, live, lacking=plan.workers - plan.p)):
             return None
-        parts = kept_matrix.parts(plan, workers)
-        topology = self._pool.topology
-        twins = (
-            tuple(addresses[each.name] for each in pair) for pair in choose_twins(parts, workers, topology)
-        )
+        copies = kept_matrix.copies(plan, workers, topology := self._pool.topology)
+        chosen = choose_twins(kept_matrix.parts(plan, workers, copies), copies, workers, topology)
+        twins = (tuple(addresses[each.name] for each in keepers) for keepers in chosen)
         crew = replace(crew, twins=tuple(twins), is_cramped=not roomy)
         names = {each.name for each in crew.everybody}
         return replace(

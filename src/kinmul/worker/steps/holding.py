@@ -96,8 +96,8 @@ class Holder:
                 if (name := checksum_of(wish.part)) not in self._parts:
                     await self._wait_while_passed(name, wish)
                 if _is_lacking(self._parts.get(name)):
-                    twin = partial(self._links.call, wish.twin) if wish.twin else None
-                    maker = matrix.Maker(self._equipment, wish, self.grant, twin)
+                    twins = {each.name: partial(self._links.call, each) for each in wish.twins}
+                    maker = matrix.Maker(self._equipment, wish, {**twins, self._equipment.name: self.grant})
                     self._parts[name] = self._start(maker.make(self._memory.allocate))
                 return (await _outcome(self._parts[name]))[1]
             case SumPairs():

@@ -1,7 +1,7 @@
 """A leader's dealings with the keepers of a relationship matrix.
 
-A part's product counts once keepers on two machines give the same bytes. If one is lost or late, or they
-differ, another worker makes that part too. The last resort is the leader itself.
+A part's product counts once keepers on two machines give the same bytes, so the third is never waited for.
+If no two answer in time or agree, another worker makes that part too. The last resort is the leader itself.
 """
 
 import asyncio
@@ -9,6 +9,7 @@ import contextlib
 import time
 from collections import Counter
 from dataclasses import dataclass, field
+from functools import partial
 
 import numpy as np
 from msgspec.structs import replace
@@ -20,6 +21,7 @@ from kinmul.arithmetic.thin.dense import Vectors
 from kinmul.arithmetic.thin.step import Sums
 from kinmul.arithmetic.thin.symmetric import TILE, VECTORS
 from kinmul.errors import KinmulError
+from kinmul.planning.kept_matrix import KEEPERS
 from kinmul.protocol.steps import AskKeeper, Keep, Lead, MatrixPart
 from kinmul.worker.resources.turns import Effort
 from kinmul.worker.steps.asking import KEEP_READY_S, LOOK_S, SILENCE_S, Workers
@@ -29,8 +31,9 @@ from kinmul.worker.steps.racing import all_of
 
 PARTS_AT_ONCE = 32  # whose requests and replies are in the leader's memory
 TRIES, RETRY_S = 3, 0.5  # of a request that fails, since a stand-in costs far more
-# A keeper may lag behind its twin for as long as their part took to make, and so much more.
+# Over all steps, a part's second reply may be late by as long as the part took to make, and so much more.
 PATIENCE_S = 2.0
+LATE = 2  # times as long as the first reply took
 SLOWEST_TERMS_S = 5e9  # at which a part is made. The owner will have said long before who is down
 
 
@@ -40,9 +43,12 @@ class _Part:
     name: bytes
     rows: NDArray[np.intp]  # of the matrix, that it touches
     twins: list[str]  # its first keepers
-    keepers: list[str]  # all who have been asked. The two who last agreed come first
+    keepers: list[str]  # all who have been asked. First the two who last agreed, and then the newest
     ready: set[str] = field(default_factory=set)
     making_s: float = 0.0
+    waited_s: float = 0.0  # for late second replies
+    # A request that was not needed goes on, so that its keeper gets ready and is sent no other meanwhile.
+    passed: dict[str, asyncio.Task[Reply | None]] = field(default_factory=dict)
     is_own: bool = False  # no two others could keep it, so only the leader is asked
 
 
@@ -71,7 +77,12 @@ class Keepers:
                                 await self._have_kept(part, name)
                         await asyncio.Event().wait()
 
-        await all_of(remind(part, nth) for part in self._parts for nth in range(2))
+        try:
+            await all_of(remind(part, nth) for part in self._parts for nth in range(KEEPERS))
+        finally:
+            for part in self._parts:
+                for call in part.passed.values():
+                    call.cancel()
 
     async def multiply(self, step: MatrixStep, number: int) -> Sums:
         count, own, self._step = len(step.vectors), self._workers.own, number
@@ -97,36 +108,62 @@ class Keepers:
         silence_s = (
             SILENCE_S + len(part.keep.part.tiles) * TILE**2 * part.keep.part.cohort.markers / SLOWEST_TERMS_S
         )
+        asked_at, first_s = time.monotonic(), 0.0
+
+        def send(name: str) -> None:
+            calls[name], awaited[name] = asyncio.create_task(self._ask(part, name, ask)), silence_s
+
         try:
+            for each in [] if part.is_own else [*filter(self._is_able, part.keepers)][:KEEPERS]:
+                send(each)
             while not (witnesses := self._agreeing(replies)):
-                while len(awaited) < 2 - bool(replies):
+                while len({*map(self._machine, awaited)}) < 2 - bool(replies):
                     unfit = {*map(self._machine, [*replies, *awaited])}
                     if not (name := self._next_keeper(part, set(calls), unfit, last_resort=not awaited)):
                         break
-                    calls[name], awaited[name] = asyncio.create_task(self._ask(part, name, ask)), silence_s
+                    send(name)
                 if not awaited and own in replies:
                     part.is_own = True
                     return self._take(part, replies, [own])
                 began, lacking = time.monotonic(), [call for call in calls.values() if not call.done()]
                 await asyncio.wait(lacking, timeout=LOOK_S, return_when=asyncio.FIRST_COMPLETED)
                 passed_s = min(time.monotonic() - began, 2 * LOOK_S)  # if the leader itself has stood still
+                if replies and part.ready.issuperset(awaited):
+                    part.waited_s += max(0, min(passed_s, time.monotonic() - asked_at - LATE * first_s))
                 had_none = not replies
                 replies = {
                     name: reply for name, call in calls.items() if call.done() and (reply := call.result())
                 }
-                if replies and had_none:
-                    awaited = dict.fromkeys(awaited, part.making_s + PATIENCE_S) | {
-                        name: left_s for name, left_s in awaited.items() if name not in part.keepers[:2]
-                    }
+                heard = {*map(self._machine, replies)}
                 awaited = {
                     name: left_s - passed_s
                     for name, left_s in awaited.items()
-                    if left_s > passed_s and self._is_able(name) and not calls[name].done()
+                    if self._is_able(name) and not calls[name].done()
+                    if name == own or (left_s > passed_s and self._machine(name) not in heard)
                 }
+                if replies and had_none:
+                    first_s, patience_s = time.monotonic() - asked_at, part.making_s + PATIENCE_S
+                    awaited |= dict.fromkeys(
+                        awaited.keys() & {*part.twins, *part.ready}, patience_s - part.waited_s
+                    )
+            for name, call in calls.items():
+                if not call.done() and part.passed.setdefault(name, call) is call:
+                    call.add_done_callback(
+                        partial(self._note_late, part, name, replies[witnesses[0]].checksum)
+                    )
             return self._take(part, replies, witnesses)
         finally:
-            for call in calls.values():
+            for call in {*calls.values()} - {*part.passed.values()}:
                 call.cancel()
+
+    def _note_late(self, part: _Part, name: str, right: bytes, call: asyncio.Task[Reply | None]) -> None:
+        del part.passed[name]
+        if (
+            not (call.cancelled() or call.exception())
+            and (reply := call.result())
+            and reply.checksum != right
+        ):
+            self._workers.accused.add(name)
 
     def _agreeing(self, replies: dict[str, Reply]) -> list[str]:
         """Keepers on at least two machines that have given the same reply, or else nobody."""
@@ -158,12 +195,15 @@ class Keepers:
         name = min(filter(suits, crew[first:] + crew[:first]), key=kept.__getitem__, default=None)
         name = name or (own if last_resort and own not in asked else None)
         if name and name not in part.keepers:
-            part.keepers.append(name)
+            part.keepers.insert(2, name)
+            part.waited_s = 0
             self._workers.repeated += 1
         return name
 
     async def _ask(self, part: _Part, name: str, ask: AskKeeper) -> Reply | None:
         """None if it keeps failing. Only the leader's own failure is raised."""
+        if earlier := part.passed.get(name):
+            await asyncio.wait([earlier])
         began = time.monotonic()
         for _ in range(TRIES):
             try:
@@ -183,8 +223,7 @@ class Keepers:
     async def _have_kept(self, part: _Part, name: str) -> None:
         wish, addresses = replace(part.keep, step=self._step), self._workers.addresses
         if name in part.twins and not part.making_s:
-            half = part.twins.index(name)
-            wish = replace(wish, twin=addresses[part.twins[1 - half]], half=half)
+            wish = replace(wish, twins=tuple(addresses[each] for each in part.twins))
         reply = await self._send(addresses[name], wish)
         self._effort.cpu_s += reply.cpu_s * (name not in part.ready)
         part.making_s = part.making_s or float(reply.body)

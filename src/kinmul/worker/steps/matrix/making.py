@@ -1,11 +1,12 @@
 """A keeper makes its part of a relationship matrix, and multiplies it.
 
-It sums every other tile itself. The rest it gets from its *twin*, the part's other keeper, and checks them by
+It sums its share of the tiles. The rest it gets from its *twins*, the part's other keepers, and checks by
 Freivalds' test. So the pool sums each pair once, and a keeper's part is right if its own machine is.
 """
 
 import asyncio
 import time
+from collections import Counter
 from collections.abc import Awaitable, Callable
 from functools import partial
 
@@ -25,18 +26,19 @@ from kinmul.worker.steps.racing import all_of, helped_or_own
 from kinmul.worker.steps.shares import THREAD_ENTRIES, on_a_core, on_cores
 from kinmul.worker.tasks.context import Equipment
 
-# A keeper does without its twin once a tile of that takes so many times as long as its own, and so much more.
-LATE, LATE_S = 3, 2.0
-# A tile of each twin together take so much for the sums, and for rows and sketches at each marker.
-COUPLE_BYTES, MARKER_BYTES = 12 << 20, 600
+# A keeper does without a twin whose tiles take so many times as long as its own, and in all so much more.
+LATE, LATE_S = 2, 2.0
+# A tile takes so much for the sums, and for rows and sketches at each marker.
+TILE_BYTES, MARKER_BYTES = 6 << 20, 300
 
 Summer = Callable[[SumPairs], Awaitable[Reply]]
 
 
 class Maker:
-    def __init__(self, equipment: Equipment, wish: Keep, own: Summer, twin: Summer | None) -> None:
-        """`own` keeps its latest sums, since the twin asks for them too."""
-        self._equipment, self._wish, self._own, self._twin = equipment, wish, own, twin
+    def __init__(self, equipment: Equipment, wish: Keep, summers: dict[str, Summer]) -> None:
+        """`summers` are this worker and its twins. Each keeps its latest sums, since all ask for them."""
+        self._equipment, self._wish, self._summers = equipment, wish, summers
+        self._behind_s = dict.fromkeys(summers, 0.0)  # of those who still take part
         self._effort = Effort(wish.rank)
 
     async def make(self, allocate: Callable[[int], NDArray[np.uint8]]) -> tuple[Part, Reply]:
@@ -46,46 +48,61 @@ class Maker:
             Effort(self._wish.rank), partial(Part, self._wish.part.tiles, allocate)
         )
         numbers = range(len(part.tiles))
-        couples = (numbers[first : first + 2] for first in numbers[::2])
+        size = len(self._summers)
+        rounds = (numbers[first : first + size] for first in numbers[::size])
 
         async def fill() -> None:
-            for couple in couples:
-                totals = {nth: np.zeros((2, TILE, TILE), np.int64) for nth in couple}
+            for tiles in rounds:
+                totals = {nth: np.zeros((2, TILE, TILE), np.int64) for nth in tiles}
                 for first in range(0, self._wish.part.cohort.markers, pair_counts.SLAB):
                     await self._add_slab(totals, first)
                 divide = [partial(_divide, part, *each) for each in totals.items()]
                 await on_cores(self._equipment, divide, self._effort)
 
         with self._equipment.demand.working(self._wish.rank):
-            await all_of(fill() for _ in range(self._couples_at_once()))
+            await all_of(fill() for _ in range(self._rounds_at_once()))
         return part, Reply.of(b"%f" % (time.monotonic() - began), self._effort.cpu_s)
 
-    def _couples_at_once(self) -> int:
+    def _rounds_at_once(self) -> int:
         """Enough to keep the cores busy, as far as the memory for products allows."""
         budget, markers = self._equipment.budget, min(self._wish.part.cohort.markers, pair_counts.SLAB)
-        room = budget.threads * budget.one_product // (COUPLE_BYTES + MARKER_BYTES * markers)
-        return max(1, min(budget.threads + 1, room))
+        room = budget.threads * budget.one_product // (TILE_BYTES + MARKER_BYTES * markers)
+        return max(1, min(budget.threads + 1, room // len(self._summers)))
 
     async def _add_slab(self, totals: dict[int, NDArray[np.int64]], first: int) -> None:
-        """To the sums and the counts of a tile of its own, and of one of its twin's."""
-        began, own_s = time.monotonic(), {nth: np.inf for nth in totals if nth % 2 == self._wish.half}
+        """To the sums and the counts of a round's tiles."""
+        own, began = self._equipment.name, time.monotonic()
+        names = {nth: self._summer_of(nth) if len(totals) == len(self._summers) else own for nth in totals}
+        shares, took_s = Counter(names.values()), dict[str, float]()
 
-        async def add(nth: int, twin: Summer | None) -> None:
+        def behind_s(name: str, spent_s: float) -> float:
+            return max(
+                0, self._behind_s.get(name, 0) + spent_s - LATE * shares[name] * took_s.get(own, np.inf)
+            )
+
+        async def add(nth: int, name: str) -> None:
             wish = self._tile(nth, first)
-            if twin:
-                found = await helped_or_own(
-                    self._checked(twin, wish),
-                    partial(self._without_twin, wish),
-                    lambda: time.monotonic() > began + LATE * sum(own_s.values()) + LATE_S,
-                )
-            else:
+            if name == own:
                 found = await self._summed(wish)
-                own_s[nth] = time.monotonic() - began
+            else:
+                found = await helped_or_own(
+                    self._checked(self._summers[name], wish),
+                    partial(self._without, name, wish),
+                    lambda: name not in self._behind_s or behind_s(name, time.monotonic() - began) > LATE_S,
+                )
+            took_s[name] = time.monotonic() - began
             left, right = await _rows(self._equipment, wish)
             counting = partial(_add, totals[nth], found, wish, left, right)
             await on_a_core(self._equipment, counting, self._effort)
 
-        await all_of([add(nth, None if nth in own_s or len(totals) < 2 else self._twin) for nth in totals])
+        await all_of([add(*each) for each in names.items()])
+        self._behind_s |= {name: behind_s(name, took_s[name]) for name in took_s.keys() & self._behind_s}
+
+    def _summer_of(self, nth: int) -> str:
+        """Those who are left share the tiles of a twin that they do without."""
+        turn, place = divmod(nth, len(self._summers))
+        name, left = list(self._summers)[place], list(self._behind_s)
+        return name if name in left else left[turn % len(left)]
 
     def _tile(self, nth: int, first: int) -> SumPairs:
         wish, part = self._wish, self._wish.part
@@ -94,12 +111,12 @@ class Maker:
         return SumPairs(wish.job, wish.rank, part.cohort, (rows, columns), first, frequencies)
 
     async def _summed(self, wish: SumPairs) -> NDArray[np.int64]:
-        reply = await self._own(wish)
+        reply = await self._summers[self._equipment.name](wish)
         self._effort.cpu_s += reply.cpu_s
         return _entries(reply, wish)
 
-    async def _without_twin(self, wish: SumPairs) -> NDArray[np.int64]:
-        self._twin = None
+    async def _without(self, twin: str, wish: SumPairs) -> NDArray[np.int64]:
+        self._behind_s.pop(twin, None)
         return await self._summed(wish)
 
     async def _checked(self, twin: Summer, wish: SumPairs) -> NDArray[np.int64]:
