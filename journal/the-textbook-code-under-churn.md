@@ -24,4 +24,20 @@ B and C went in together. Measured again after other changes to the scheduler, a
 
 **On real nodes**, kinship of 50,000 x 30,000, one run each, with exactly the planted pairs. With B and C, the textbook code took 24 s, and 41 s under churn. The grid code took 15 s and 26 s.
 
-**Left.** Where a worker lives for only about eight products, four seldom outlive a stripe, its decode and its check, and the job crawls. A grid code needs only a maker and a checker to survive.
+## Workers that live for eight products
+
+The job still crawled there, and we took that for the code's nature: four workers seldom outlive a stripe. That was wrong. A trace showed every worker with 24 lost replies in hand, each in another order ([N1123](bugs/N1123-a-textbook-job-crawls-under-churn.md)).
+
+Simulated seconds, or the stripes done after 200 s (first three columns) and 900 s. All rows have B.
+
+| change | products of 0.75 s, a death every 2 s | 1.5 s | 1 s | of 3.75 s, every 5 s | 3.5 s |
+| --- | --- | --- | --- | --- | --- |
+| none | 88 | 99 | 23 stripes | 459 | 27 stripes |
+| D: the oldest stripe's lost replies go first | 78 | 95 | 55 stripes | 489 | 83 stripes |
+| E: an idle worker takes over a lost reply that waits | 88 | 111 | 33 stripes | 535 | 81 stripes |
+| D and E | 91 | 109 | 71 stripes | 571 | 88 stripes |
+| C, D and E | 91 | 115 | 86 stripes | 460 | 750 |
+| D, and C only if more wait than there are threads | 80 | 112 | 73 stripes | 475 | 94 stripes |
+| **C and D** | 79 | 105 | 200 | 515 | 846 |
+
+So C came back, since only with it does every column end.

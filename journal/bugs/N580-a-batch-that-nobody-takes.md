@@ -10,3 +10,4 @@ and a batch that was dealt before cannot be split. The spares thought the new ow
 **Fix.** A group that has work and no task under way deals it as it would a lost product, whatever kept it from being dealt.
 
 **Test.** `tests/scheduling/test_unequal.py`. Neither simulator had met it: the one with faults gives all workers one rate.
+Since then `test_every_promise_holds_among_workers_of_different_rates` in `tests/scheduling/test_simulated.py` plays the faults on rates that differ a hundredfold.

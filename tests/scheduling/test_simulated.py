@@ -49,6 +49,35 @@ def test_every_promise_holds_for_the_planners_plans_on_large_pools(workers, sche
         World(seed, choose_plan=lambda draw: planned(draw, workers)).run()
 
 
+class Unequal(World):
+    """The workers' measured rates differ, and say nothing of how fast they turn out to be."""
+
+    def _hire(self, draw):
+        workers = super()._hire(draw)
+        for each in workers.values():
+            each.view = replace(each.view, rate=each.view.rate * draw.choice([0.1, 0.6, 1, 1, 1, 2, 10]))
+        return workers
+
+
+def among_unequal_workers(seed):
+    def long_plan(draw):
+        plan = random_plan(draw)
+        return replace(plan, a=cohort(draw.choice([1, 4]) * plan.a.samples), symmetric=False)
+
+    return Unequal(seed, choose_plan=long_plan).run()
+
+
+def test_every_promise_holds_among_workers_of_different_rates():
+    with multiprocessing.get_context("fork").Pool(3) as processes:
+        assert sum(processes.imap(among_unequal_workers, range(300), 4), Counter())["lost for good"]
+
+
+def test_every_promise_holds_for_the_textbook_code_on_three_hundred_workers():
+    request = Request(a=cohort(4000), b=cohort(4000, name="b"), p=16, q=16, workers=300)
+    worlds = (World(seed, choose_plan=lambda _: planner.plan(request, pool(300))) for seed in range(4))
+    assert sum((each.run() for each in worlds), Counter())["lost for good"]
+
+
 def test_every_promise_holds_for_a_job_of_one_task():
     def one_task(draw):
         request = Request(a=cohort(100, 1000), b=cohort(60, 1000, name="b"), crowded=True)

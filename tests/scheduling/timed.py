@@ -15,7 +15,16 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from kinmul.planning import costs
-from kinmul.protocol.tasks import IDLE_TIME, Check, Decode, Fault, Multiply, Outcome, passes_a_straggler
+from kinmul.protocol.tasks import (
+    IDLE_TIME,
+    Check,
+    Decode,
+    Fault,
+    Multiply,
+    Outcome,
+    Probe,
+    passes_a_straggler,
+)
 from kinmul.scheduling.events import Outranked, PoolSeen, TaskEnded, TimePassed, WorkerDown, WorkerSilent
 from kinmul.scheduling.job import JobScheduler
 from tests.scheduling.simulator import promise_bounded
@@ -134,6 +143,9 @@ class Timed:
     def apply(self, worker, tasks, report_delay_s):
         if self.now >= worker.stalled_at:
             return
+        if tasks and isinstance(tasks[-1], Probe):
+            *tasks, probe = tasks
+            self.probe(worker, probe)
         known, worker.tasks = worker.tasks, {task.id: task for task in tasks}
         worker.running = {each for each in worker.running if each[0] in worker.tasks}
         worker.ended = {number: each for number, each in worker.ended.items() if number in worker.tasks}
@@ -148,6 +160,11 @@ class Timed:
                         self.at(task.timeout_s, self.give_up, worker, part)
                     self.fetch(worker, part)
         self.multiply(worker)
+
+    def probe(self, worker, task):
+        slots = self.job.state.slots
+        used = tuple(each for each in task.slots if self.workers[slots[each].name].stalled_at > self.now)
+        self.at(LATENCY_S, self.hear, worker, [Outcome("job", 1, task.id, "done", used=used)])
 
     def multiply(self, worker):
         queue = [

@@ -9,8 +9,9 @@ its cores only while nothing else wants them. In a textbook code all points are 
 import heapq
 import math
 from collections import deque
-from collections.abc import Iterable, Iterator
-from itertools import accumulate, chain
+from collections.abc import Callable, Iterable, Iterator
+from functools import cache
+from itertools import accumulate, chain, cycle
 
 from kinmul.planning.memory import OVERSIZE, tiles_that_fit
 from kinmul.planning.pool import WorkerView
@@ -31,6 +32,7 @@ from kinmul.scheduling.state import (
 
 MOST_ATTEMPTS = 3  # at one point of one stripe at once, not counting workers that are down
 URGENT, AHEAD, ORDINARY = -1, 0, 1
+URGENCIES = 100  # that a textbook code's stripes take in turn. More would put them before other jobs' tasks
 BLOCK_FETCH = 0.75  # of a product's time, for each of its two blocks that a worker lacks
 STRONGER = 1.5  # times the rate of a member, from which another helps it although it has blocks to fetch
 
@@ -43,6 +45,7 @@ class Products:
         self._most = most  # stripes in a batch
         self._segment_bytes = segment_bytes
         self._sure = tiles_that_fit(state.plan, OVERSIZE * segment_bytes)  # so many never overflow
+        self._urgencies = cycle(reversed(range(URGENCIES)))
         self.depth = 2  # products that each thread has in hand
 
     def give(self, group: Group, stripes: list[Stripe]) -> None:
@@ -72,9 +75,10 @@ class Products:
             self._start_next(slot)
         state.underfilled.clear()
         heapq.heapify(turns := [(slot.queued / slot.power, slot.point, slot.index) for slot in slots])
+        may_open = cache(self._may_open)
         while turns:
             slot = state.slots[heapq.heappop(turns)[-1]]
-            if self._has_room(slot) and self._deal_one(slot):
+            if self._has_room(slot) and self._deal_one(slot, may_open):
                 heapq.heappush(turns, (slot.queued / slot.power, slot.point, slot.index))
         for group in dict.fromkeys(slot.group for slot in slots):
             if group and group.parity and not any(group.queues[: self._plan.needed]):
@@ -101,7 +105,7 @@ class Products:
                 return False
             for tile in stripe.tiles.values():
                 tile.repeated |= late and tile.point in (point, None)
-            self._issue(slot, stripe, point, URGENT if late else AHEAD)
+            self._issue(slot, stripe, point, URGENT - stripe.urgency if late else AHEAD)
         return True
 
     def rounds_in_hand(self, group: Group | None) -> float:
@@ -174,7 +178,19 @@ class Products:
                     if stripe.tiles and point not in stripe.replies and self._state.has_room_to_repeat(slot):
                         self._issue(slot, stripe, point, IDLE_TIME + turn)
 
-    def _deal_one(self, slot: Slot) -> bool:
+    def _may_open(self, group: Group) -> bool:
+        """A textbook code begins no stripe while a lost reply waits for a thread.
+
+        Each worker that is lost costs a reply of every open stripe. If those grew in number, none would end.
+        """
+        return self._plan.systematic or not any(
+            run.state is RunState.WAITING and getattr(run.task, "priority", 0) <= URGENT
+            for slot in group.present()
+            if slot.is_prompt(self._state.now) and not slot.outranked
+            for run in slot.products.values()
+        )
+
+    def _deal_one(self, slot: Slot, may_open: Callable[[Group], bool]) -> bool:
         if slot.group is None or slot.point is None:
             return False
         for point in self._points_for(slot, slot.group, slot.point):
@@ -185,6 +201,7 @@ class Products:
                 queue
                 and (stripe := self._next_for(slot, slot.group, point))
                 and self._may_hold(slot, stripe, slot.group.members[point])
+                and (stripe.replies or may_open(slot.group))
             ):
                 queue.remove(stripe)
                 self._issue(slot, stripe, point, AHEAD if point >= self._plan.needed else ORDINARY)
@@ -325,6 +342,8 @@ class Products:
         return min(others, key=drawbacks, default=None)
 
     def _issue(self, slot: Slot, stripe: Stripe, point: int, priority: int) -> None:
+        if not (self._plan.systematic or stripe.replies):
+            stripe.urgency = next(self._urgencies)
         state, runs = self._state, stripe.replies.setdefault(point, [])
         runs[:] = [run for run in runs if run.state is not RunState.DROPPED]
         most_bytes = OVERSIZE * self._segment_bytes * (stripe.size > self._sure and not stripe.repairs)
