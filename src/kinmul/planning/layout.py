@@ -18,6 +18,7 @@ SIDES = (4096, 2048, 1536, 1280, 1024, 768, 512, 384, 256, 128, 64, 32, 16, 8)
 MAX_TILES = 1 << 23
 MANY_TILES = 1 << 18  # beyond this, tiles grow even if they then take long. A textbook code's are tasks each
 TINY_TILE = 64 * 64  # below this, a tile costs more in messages than a further thread gains
+SMALL_TILE, FEW_TILES = 256 * 256, 1024  # so does one below this, which matters once there are so many
 LARGEST_RAW_TILE = 2048 * 2048  # whoever reads one entry fetches its whole tile
 LARGEST_SPARSE_TILE = 4096 * 4096  # with few markers, a smaller one costs more in Python than in the kernel
 # A task with terms has work for each marker whatever its size, so it may be this large even if that
@@ -43,12 +44,15 @@ def layouts(draft: Plan, capacity: Capacity) -> list[Plan]:
     last_resort = list(cuts(draft, capacity, MemoryBudget(capacity.least_memory_bytes, 1)))
     if not (last_resort or draft.splits_markers) and _may_split_markers(draft, SPAN_MARKERS):
         return layouts(replace(draft, splits_markers=True), capacity)
-    least = min(TINY_TILE, max((math.prod(cut.tile_shape) for cut in last_resort), default=0))
+    largest = max((math.prod(cut.tile_shape) for cut in last_resort), default=0)
+
+    def is_good(cut: Plan) -> bool:
+        least = TINY_TILE if (tiles := costs.tile_count(cut)) <= FEW_TILES else SMALL_TILE
+        return tiles <= most_tiles(cut) and math.prod(cut.tile_shape) >= min(least, largest)
+
     for halvings in range(capacity.threads.bit_length()):
         found = list(cuts(draft, capacity, typical_budget(capacity, capacity.threads >> halvings)))
-        if any(
-            costs.tile_count(cut) <= most_tiles(cut) and math.prod(cut.tile_shape) >= least for cut in found
-        ):
+        if any(map(is_good, found)):
             return found
     return last_resort
 
