@@ -5,9 +5,10 @@ import contextlib
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
 from kinmul.data import chunks
-from kinmul.errors import Unavailable
+from kinmul.errors import Corrupt, Unavailable
 from kinmul.net import http
 from kinmul.planning.plan import CohortFacts
 from kinmul.pool.spreading import Homes
@@ -218,6 +219,20 @@ def sharing_a_cache(stack, folder, stores):
         inputs.Inputs("", disk, 1 << 20, connect(stack), store)
         for disk, store in zip(disks, stores, strict=True)
     ]
+
+
+async def test_a_deleted_cohort_does_not_fail_the_fetch_for_another_with_the_same_genotypes(stack, tmp_path):
+    [worker] = sharing_a_cache(stack, tmp_path, [store := Store(1)])
+    get_chunk = store.get_chunk
+
+    async def unless_deleted(key, digest):
+        if "deleted" in key:
+            raise Corrupt("the store lacks it")
+        return await get_chunk(key, digest)
+
+    store.get_chunk, cohorts = unless_deleted, (replace(store.cohort, id="deleted"), store.cohort)
+    gone, kept = await asyncio.gather(*map(worker.open, cohorts), return_exceptions=True)
+    assert isinstance(gone, Corrupt) and isinstance(kept, inputs.Input)
 
 
 async def test_neighbours_that_want_the_same_chunks_at_once_fetch_each_once(stack, tmp_path, monkeypatch):

@@ -17,7 +17,7 @@ from xxhash import xxh3_64_intdigest
 from kinmul.arithmetic.kernel import Packed, Rows
 from kinmul.data import chunks
 from kinmul.data.chunks import Bytes, Chunk
-from kinmul.errors import KinmulError, Unavailable
+from kinmul.errors import Corrupt, KinmulError, Unavailable
 from kinmul.planning.plan import CohortFacts
 from kinmul.pool.spreading import Homes, Route, Routes
 from kinmul.protocol.numbers import Numbers
@@ -292,8 +292,7 @@ class Inputs:
         routes = Routes(self.homes, self._name, chunk_count)
         if not (routes.is_home(digest) or digest in self._arriving):
             return (await self._fetcher.fetch(cohort, digest, routes.to(digest))).packed
-        self._fetch(cohort, digest, routes.to(digest), use=False, serve=True)
-        return (await asyncio.shield(self._arriving[digest])).packed
+        return await self._fetched(cohort, digest, routes.to(digest), use=False, serve=True)
 
     async def _chunk(self, source: Input, index: int, data: Bytes | None = None) -> Packed:
         if source.made_from:
@@ -354,9 +353,20 @@ class Inputs:
     async def _get(self, cohort: str, digest: str, routes: Routes) -> Bytes:
         if data := self._recall(digest) or (self.has(digest) and await asyncio.to_thread(self._read, digest)):
             return data
-        self._fetch(cohort, digest, routes.to(digest), use=True, serve=routes.is_home(digest))
-        # Shielded, since other tasks and other workers may be waiting for the same chunk.
-        return (await asyncio.shield(self._arriving[digest])).packed
+        return await self._fetched(cohort, digest, routes.to(digest), use=True, serve=routes.is_home(digest))
+
+    async def _fetched(self, cohort: str, digest: str, route: Route, *, use: bool, serve: bool) -> Bytes:
+        """It may be on its way for another cohort, whose loss says nothing about this one's copy."""
+        while True:
+            self._fetch(cohort, digest, route, use=use, serve=serve)
+            arrival = self._arriving[digest]
+            try:
+                # Shielded, since other tasks and other workers may be waiting for the same chunk.
+                return (await asyncio.shield(arrival)).packed
+            except Corrupt:
+                if arrival.get_name() == cohort:
+                    raise
+            await asyncio.sleep(0)  # so that the failed fetch is forgotten
 
     def _fetch(self, cohort: str, digest: str, route: Route, *, use: bool, serve: bool) -> None:
         """Starts to fetch a chunk unless it is on its way, and keeps it in the forms that are wanted."""
@@ -372,7 +382,7 @@ class Inputs:
         if use:
             self._wanted.add(digest)
         if digest not in self._arriving:
-            self._arriving[digest] = asyncio.create_task(obtain())
+            self._arriving[digest] = asyncio.create_task(obtain(), name=cohort)
             self._arriving[digest].add_done_callback(lambda _: self._arrived(digest))
 
     def _arrived(self, digest: str) -> None:
