@@ -32,10 +32,10 @@ def checksum(cohort: str, counts: NDArray[np.integer], rows: NDArray[np.int64], 
 
 
 def of_tallies(
-    cohort: str, weights: NDArray[np.int64], rows: NDArray[np.int64], tallies: NDArray[np.int64]
+    cohort: str, weights: NDArray[np.integer], rows: NDArray[np.int64], tallies: NDArray[np.int64]
 ) -> int:
     """Of these samples' tallies, which are (lists, rows, 3). It depends on the weights that were used."""
-    seed = f"tallies of {cohort} by {blake3(weights.astype('<i4').tobytes()).hexdigest()}"
+    seed = f"tallies of {cohort} by {blake3(np.ascontiguousarray(weights, '<i4').data.cast('B')).hexdigest()}"
     # Each sample has a last number 1, so that none can be left out. A weight's sum may have 53 bits.
     values = np.column_stack([*(tallies & 0xFFFFFFFF), *(tallies >> 32), np.ones(len(rows), np.int64)])
     ends, found = np.flatnonzero(np.diff(rows // _SLAB)) + 1, []

@@ -30,7 +30,7 @@ def expand(frame: bytes, most: int) -> Numbers:
         differences = np.frombuffer(zstandard.ZstdDecompressor().decompress(frame), "<i4")
     except (ValueError, zstandard.ZstdError) as error:
         raise Refused("bad-input", f"a list of numbers cannot be read: {error}") from None
-    return np.cumsum(differences, dtype=np.int64)
+    return np.cumsum(wide := differences.astype(np.int64), out=wide)
 
 
 def to_text(numbers: ArrayLike) -> str:

@@ -6,6 +6,7 @@ No answer from here is believed until another machine has given the same (`coord
 import asyncio
 import time
 from collections.abc import AsyncIterator
+from contextlib import nullcontext
 from functools import lru_cache, partial
 
 import numpy as np
@@ -29,12 +30,14 @@ from kinmul.worker.tasks.context import Equipment
 AT_ONCE = 2  # requests, each of which holds a few chunks in memory
 # A count has work for each marker however few the rows, so the chunks of very long rows are counted together.
 COUNTED_ROWS, COUNTED_BYTES = 64, 16 << 20
+MOST_WEIGHTS = 1 << 22  # that a tally takes at once, in 20 bytes each. Longer lists go one at a time
 
 
 class Derivations:
     def __init__(self, equipment: Equipment) -> None:
         self._equipment = equipment
         self._turns = asyncio.Semaphore(AT_ONCE)
+        self._long_lists = asyncio.Lock()
         self._threads = Threads(AT_ONCE, niceness=10)
 
     async def count_with_checksum(self, request: CountCalls) -> bytes:
@@ -62,15 +65,28 @@ class Derivations:
     async def _tally(self, request: CountCalls) -> bytes:
         """The samples' tallies as little-endian int64, and then their checksum."""
         cohort, effort = request.cohort, Effort(time.time())
-        async with self._turns:
-            weights = await asyncio.to_thread(
-                lambda: np.array([numbers.expand(each, cohort.markers) for each in request.weights])
+
+        def prepare(first: int, end: int) -> RowTallier:
+            for own, frame in zip(weights[first:end], request.weights[first:end], strict=True):
+                own[:] = numbers.expand(frame, cohort.markers)
+            return RowTallier(weights[first:end].astype(np.int64))
+
+        async def tally(first: int, end: int) -> NDArray[np.int64]:
+            tallier, rows = (
+                await asyncio.to_thread(prepare, first, end),
+                self._rows(cohort, request.rows, effort),
             )
-            tallier, parts = await asyncio.to_thread(RowTallier, weights), []
-            async for some in _gathered(self._rows(cohort, request.rows, effort)):
-                parts.append(await self._threads.run(effort, partial(tallier, some)))
-        tallies, rows = np.concatenate(parts, axis=1), numbers.expand(request.rows, cohort.samples)
-        found = await asyncio.to_thread(count_sums.of_tallies, cohort.digest, weights, rows, tallies)
+            parts = [
+                await self._threads.run(effort, partial(tallier, some)) async for some in _gathered(rows)
+            ]
+            return np.concatenate(parts, axis=1)
+
+        count, step = len(request.weights), max(1, MOST_WEIGHTS // cohort.markers)
+        async with self._long_lists if count * cohort.markers > MOST_WEIGHTS else nullcontext(), self._turns:
+            weights = np.empty((count, cohort.markers), "<i4")
+            tallies = np.concatenate([await tally(at, at + step) for at in range(0, count, step)])
+            rows = numbers.expand(request.rows, cohort.samples)
+            found = await asyncio.to_thread(count_sums.of_tallies, cohort.digest, weights, rows, tallies)
         return tallies.astype("<i8").tobytes() + found.to_bytes(count_sums.BYTES)
 
     async def derive(self, request: Derive, *, counted: bool = True) -> bytes:
