@@ -46,6 +46,20 @@ def test_every_segment_is_held_in_two_racks(racks, samples, options):
     assert all(len({rack[name] for name in each.holders}) > 1 for each in run.committed)
 
 
+def textbook_tiles_in_one_rack(racks):
+    """Each letter is a machine in that rack."""
+    workers = [replace(each, rack=rack) for each, rack in zip(pool(len(racks)), racks, strict=True)]
+    code = {"p": 1 + (len(racks) > 4), "q": 2, "workers": len(racks), "basis": "lagrange"}
+    rack, run = {each.name: each.rack for each in workers}, Timed(planned(workers, 9000, **code), workers)
+    assert run.run() < math.inf
+    return [each for each in run.committed if len({rack[name] for name in each.holders}) == 1]
+
+
+@pytest.mark.parametrize("racks", ["aab", "aaabb", "aaaabb", "aaaaabc"])
+def test_so_is_a_textbook_codes_although_all_machines_of_the_other_racks_have_replied(racks):
+    assert not textbook_tiles_in_one_rack(racks)
+
+
 @pytest.mark.parametrize("racks", [2, 3, 6])
 def test_a_job_outlasts_a_rack_even_if_only_one_is_left(racks):
     workers = in_racks(48, racks)

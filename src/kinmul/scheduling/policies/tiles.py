@@ -207,7 +207,7 @@ class Tiles:
 
     def _far(self, stripe: Stripe, tile: Tile, candidate: Candidate) -> Slot | None:
         """Suspects are asked only when the whole pool has nobody else who is prompt."""
-        state, verdicts = self._state, candidate.verdicts
+        state, verdicts, maker = self._state, candidate.verdicts, candidate.maker.slot
         asked = {run.slot for run in candidate.reviews}
         if not state.reserve and not any(s.takes_work(state.now) and s not in asked for s in state.slots):
             return None
@@ -235,6 +235,15 @@ class Tiles:
         raw = (each.maker for each in tile.candidates if not each.maker.needs)
         if state.several_racks and candidate.maker.needs and any(run.dependable for run in raw):
             del rules[2:]  # the raw tile is on time, and need not wait for the archive
+        elif state.several_racks and candidate.maker.needs:
+            # Two suspects, of whom one is in another rack, are better than a stranger in the maker's.
+            has_copy = any(run.dependable and state.outlasts(run.slot, maker) for run in candidate.reviews)
+
+            def gives_a_copy(worker: Slot | WorkerView) -> bool:
+                helps = has_copy or verdicts.begun or state.outlasts(worker, maker)
+                return helps and unheard(worker) and not verdicts.is_independent(worker)
+
+            rules.insert(2, (gives_a_copy, True))
         for eligible, prompt in rules:
             for tier in neighbours[:2] if self._plan.systematic else [], neighbours, outsiders, others:
                 if slot := self._least_busy(
