@@ -2,6 +2,7 @@
 
 import asyncio
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import msgspec
 import numpy as np
@@ -12,7 +13,7 @@ from kinmul.client.cohorts.deriving import count_calls
 from kinmul.coordinator import admission
 from kinmul.coordinator.api import deriving as routes
 from kinmul.coordinator.cohorts.deriving import Deriver
-from kinmul.errors import Corrupt, Unavailable
+from kinmul.errors import Corrupt, Refused, Unavailable
 from kinmul.planning import planner
 from kinmul.planning.plan import CohortFacts, Request
 from kinmul.protocol import count_sums, numbers
@@ -77,3 +78,20 @@ def test_a_client_filters_by_no_spoilt_sum(monkeypatch):
     assert np.array_equal(count_calls(connection(False), COHORT, rows), counted(rows))
     with pytest.raises(Corrupt, match="not what the workers counted"):
         count_calls(connection(True), COHORT, rows)
+
+
+async def hang(*_, **__):
+    await asyncio.Event().wait()
+
+
+@pytest.mark.parametrize("fault", [hang, Unavailable("it is down"), Refused("no-room", "it is full")])
+async def test_a_cohorts_first_matrix_is_accepted_without_the_store(monkeypatch, fault):
+    monkeypatch.setattr(admission, "STORE_COUNTS_S", 0.01)
+    monkeypatch.setattr(admission.bucket, "require_own", AsyncMock())
+    service = AsyncMock(stored_counts=set())
+    service.store.put.side_effect = fault
+    await admission._store_counts(service, "key", b"counts")
+    assert not service.stored_counts
+    service.store.put.side_effect = None
+    await admission._store_counts(service, "key", b"counts")
+    assert service.stored_counts == {"key"}

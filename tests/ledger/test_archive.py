@@ -161,6 +161,20 @@ async def test_an_upload_is_noticed_while_it_is_under_way(desk: Desk, ledger: Le
         assert await ledger.archive.is_anyone_uploading() is noticed
 
 
+async def test_a_new_owner_releases_the_tiles_that_it_has_told_their_holders_to_keep(
+    desk: Desk, ledger: Ledger
+):
+    job, holder = await desk.job(), Mock(releases=[])
+    holder.member.name, [claim] = "maker", await desk.claim()
+    await ledger.ownership.commit(job.id, claim.epoch, TILES[:1], JobProgress(), finished=False)
+    owner = OwnedJob(claim, Mock(sessions={"maker": holder}), ledger, Watchdog())
+    await owner.release_leftovers([holder])
+    assert holder.releases.pop().keep == (TILES[0].digest,)
+    await ledger.archive.archived(await backlog(ledger))
+    await owner.release_archived()
+    assert holder.releases == [Release(job.id, (TILES[0].digest,), epoch=claim.epoch)]
+
+
 async def test_an_owner_releases_the_tiles_that_another_coordinator_has_archived(desk: Desk, ledger: Ledger):
     """That one may have died before it could tell their holders."""
     job, sessions = await desk.job(), {name: Mock(releases=[]) for name in ("maker", "checker")}

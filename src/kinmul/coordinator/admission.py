@@ -1,5 +1,6 @@
 """From a submission to an accepted job: the checks, the search for a stored table, and the plan."""
 
+import asyncio
 import logging
 import math
 import operator
@@ -41,6 +42,7 @@ from kinmul.store import keys
 # class apart, so that their small ones do not wait behind their own large ones.
 SIZE_CLASSES_S = (1, 30)
 REMEMBERED_MARKER_LISTS = 4096
+STORE_COUNTS_S = 10.0  # a client hangs up after 30 s
 MOST_RELATED = 1 << 24  # samples. No plan has so many, but they are counted and listed before it is made
 
 log = logging.getLogger(__name__)
@@ -236,10 +238,19 @@ async def _require_upgraded(service: Service, pool: Census, protocol: int) -> No
 
 
 async def _store_counts(service: Service, key: str, counts: bytes) -> None:
-    """Stores a cohort's marker counts for its first job. Should they be lost, the workers count again."""
-    if key not in service.stored_counts:
-        await bucket.require_own(service.ledger, service.store)
-        await service.store.put(key, counts, check=True)
+    """Stores a cohort's marker counts for its first job.
+
+    If the store lacks them the workers count again, so a store that is away or full keeps no job out.
+    """
+    if key in service.stored_counts:
+        return
+    try:
+        async with asyncio.timeout(STORE_COUNTS_S):
+            await bucket.require_own(service.ledger, service.store)
+            await service.store.put(key, counts, check=True)
+    except (TimeoutError, Unavailable, Refused) as error:
+        log.warning("a cohort's counts were not stored as %s: %r", key, error)
+    else:
         service.stored_counts.add(key)
 
 

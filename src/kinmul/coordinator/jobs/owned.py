@@ -7,7 +7,7 @@ import itertools
 import logging
 import secrets
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from typing import Concatenate, ParamSpec, TypeVar
 
 import msgspec
@@ -101,7 +101,9 @@ class OwnedJob:
         self._roster: list[Address] = []
         self._plan = msgspec.json.encode(claim.plan)
         self._verified: list[VerifiedTile] = []
-        self._on_holders: dict[int, VerifiedTile] = {}  # committed, and not yet seen to be archived
+        # The digest and the holders of each segment that is committed, and not yet seen to be archived.
+        self._on_holders: dict[int, tuple[str, Sequence[str]]] = {}
+        self._knows_earlier = False  # that has the segments of earlier owners too
         self._accused: list[tuple[str, str]] = []
         self._urgent = asyncio.Event()
         self._events: list[Event] = []
@@ -217,6 +219,9 @@ class OwnedJob:
         They are those of earlier epochs, and of a worker's earlier process. The uncommitted tiles are noted
         before the ledger is asked, so that one which is committed meanwhile is not missed.
         """
+        if not self._knows_earlier:  # the workers will keep these, and not report them again
+            self._on_holders = await self._ledger.archive.on_holders(self.claim.job_id) | self._on_holders
+            self._knows_earlier = True
         claim, uncommitted = self.claim, {tile.digest for tile in self._verified}
         names = [session.member.name for session in sessions]
         held = await self._ledger.archive.digests_held(claim.job_id, claim.epoch, names)
@@ -228,14 +233,14 @@ class OwnedJob:
 
     async def release_archived(self) -> None:
         """Whoever archived a tile tells its holders too, but may die first. The job may need that room."""
-        tiles = [(number, tile.digest) for number, tile in self._on_holders.items()]
+        tiles = [(number, digest) for number, (digest, _) in self._on_holders.items()]
         for start in range(0, len(tiles), TILES_PER_CALL):
             await self._release_stored(dict(tiles[start : start + TILES_PER_CALL]))
 
     async def _release_stored(self, held: dict[int, str]) -> None:
         claim, digests = self.claim, dict[str, list[str]]()
         for number in await self._ledger.archive.stored_among(claim.job_id, held):
-            for name in self._on_holders.pop(number).holders:
+            for name in self._on_holders.pop(number)[1]:
                 digests.setdefault(name, []).append(held[number])
         for name, own in digests.items():
             if session := self._pool.sessions.get(name):
@@ -407,7 +412,7 @@ class OwnedJob:
         del self._verified[: len(batch)]
         if progress.workers is not None:
             self._workers_recorded = len(progress.workers)
-        self._on_holders |= {each.tile: each for each in batch if each.size}
+        self._on_holders |= {each.tile: (each.digest, each.holders) for each in batch if each.size}
         if job and progress.timeline:
             del job.state.timeline[: len(progress.timeline)]
             self._rows_recorded += len(progress.timeline)

@@ -198,6 +198,12 @@ class Archive:
         rows = await self._database.run(sql, {"id": job_id, "epoch": epoch, "holders": list(holders)})
         return {row["holder"]: row["digests"] or [] for row in rows}
 
+    async def on_holders(self, job_id: str) -> dict[int, tuple[str, Sequence[str]]]:
+        """The digest and the holders of each of its segments that is not archived, by its first tile."""
+        sql = "SELECT tile, digest, holders FROM unarchived_segments WHERE job_id = %(id)s"
+        rows = await self._database.run(sql, {"id": job_id})
+        return {row["tile"]: (row["digest"], row["holders"]) for row in rows}
+
     async def stored_among(self, job_id: str, digests: Mapping[int, str]) -> list[int]:
         """Those of these tiles that are in the store, with these digests."""
         sql = """SELECT tile FROM unnest(%(tiles)s::int[], %(digests)s::text[]) AS given (tile, digest)
