@@ -17,7 +17,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.analyses.grm import Method
+from kinmul.analyses.interface import Kind
 from kinmul.analyses.kinship import FIRST_DEGREE, THIRD_DEGREE
+from kinmul.analyses.pc_relate import PcRelate
 from kinmul.analyses.review import SCATTERS, some_of
 from kinmul.analyses.steps import ancestry_model
 from kinmul.analyses.steps.interface import Answer, as_codes
@@ -136,6 +138,7 @@ def _request(
     )
     stages = _Stages(client, stored.cohorts[0], reading, computing, monitor, all_chromosomes)
     with deleted_if_refused(stored.uploaded):
+        _require_quota(client, stored.cohorts[0].shape[0], reducer, minimum)
         model, count = stages.model(components, chosen)
     both = requests._Stored([stored.cohorts[0], model], [*stored.uploaded, model])
     fields = {
@@ -145,6 +148,24 @@ def _request(
         "all_chromosomes": all_chromosomes,
     }
     return requests._request(client, both, reading, computing, **fields)
+
+
+def _require_quota(client: Client, samples: int, reducer: Kind, minimum: float | None) -> None:
+    """Refuses now what the service would only after all other jobs. A stored result needs no more room."""
+    size, user = PcRelate(minimum, within=True).expected_bytes(samples, samples), client.me()
+    if not user.quota_bytes or user.stored_bytes + size <= user.quota_bytes:
+        return
+    before = None
+    while page := client.jobs(state="done", limit=1000, before=before):
+        if any((job.info.reducer, job.info.shape[0]) == (reducer, samples) for job in page):
+            return
+        before = page[-1].id
+    raise Refused(
+        "no-room",
+        f"PC-Relate's result takes about {size:,} bytes, and you already store {user.stored_bytes:,} of your "
+        f"{user.quota_bytes:,}; {'keep only relatives with --min, ' * (minimum is None)}delete cohorts or "
+        "jobs, or ask the operator for a larger quota",
+    )
 
 
 def _count_or_given(pcs: Pcs | None) -> int | GivenComponents | None:
