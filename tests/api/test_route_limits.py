@@ -2,6 +2,7 @@
 
 import asyncio
 import base64
+import json
 import re
 import threading
 from functools import partial
@@ -16,12 +17,16 @@ from kinmul.arithmetic.thin.step import MOST_TERMS
 from kinmul.coordinator.api import app, gate, route_limits
 from kinmul.coordinator.service import Service
 from kinmul.data import id_blocks
+from kinmul.ledger import fairness
+from kinmul.ledger.access.users import User
 from kinmul.ledger.fairness import on_behalf_of
+from kinmul.net.proof import token_hash
 from kinmul.protocol import models, numbers
+from kinmul.protocol.ids import MOST_BLOCKS, MOST_SENT_BYTES
 
 
-def caller(route=None):
-    service = MagicMock(witness=AsyncMock(), ledger=AsyncMock())
+def caller(route=None, ledger=None):
+    service = MagicMock(witness=AsyncMock(), ledger=ledger or AsyncMock())
     service.config.secrets.admin_token = "token"
     gated = gate.RequestGate(route or Response(), service)
     transport = httpx.ASGITransport(lambda scope, *rest: gated(scope | {"state": {}}, *rest))
@@ -47,15 +52,60 @@ LARGEST = {
 }
 
 
+def noise(size):
+    return base64.b64encode(np.random.default_rng(0).bytes(size)).decode()
+
+
+def tallies():
+    draw = np.random.default_rng(0)
+    rows = np.sort(draw.choice(1 << 24, models.MAX_TALLIED, replace=False))
+    weights = numbers.to_text(draw.integers(-1, 1 << 30, numbers.MOST_MARKERS))
+    skipped = numbers.to_text(np.full(numbers.MOST_MARKERS, -1))
+    return {"rows": numbers.to_text(rows), "weights": [weights, *[skipped] * 2]}
+
+
+def completion():
+    """With the most chunks, and a view's longest choice."""
+    return {"digests": ["0" * 64] * (1 << 18), "choice": json.dumps(derivation()), "name": NAME}
+
+
+NAME, LAST_TILE = "\N{DNA DOUBLE HELIX}" * 200, (1 << 23) - 1
+BATCH, BUNDLE = ({"chunks": [LAST_TILE] * count} for count in (models.MAX_BATCH, models.MAX_BUNDLE))
+BODIES = LARGEST | {
+    "/cohorts/c/tallies": tallies,
+    "/uploads/u/complete": completion,
+    "/uploads/u/ids": lambda: {"blocks": [noise(MOST_SENT_BYTES // MOST_BLOCKS)] * MOST_BLOCKS},
+    "/uploads/u/urls": lambda: BATCH | {"sizes": [1 << 30] * models.MAX_BATCH},
+    "/uploads": lambda: dict.fromkeys(["key", "parent", "append_to"], NAME),
+    "/cohorts/c": lambda: {"name": NAME},
+    "/cohorts/c/ids": lambda: {"blocks": [LAST_TILE] * MOST_BLOCKS},
+    "/jobs/j/ids": lambda: {"blocks": [LAST_TILE] * MOST_BLOCKS},
+    "/jobs/j/urls": lambda: BATCH | {"download": NAME},
+    "/jobs/j/bundle-urls": lambda: BATCH,
+    "/jobs/j/tiles": lambda: BUNDLE,
+    "/jobs/j/above": lambda: BUNDLE | {"minimum": 1 << 31},
+    "/jobs/j/corrupt": lambda: {"chunk": LAST_TILE},
+    "/users": lambda: {"name": "n" * 64},
+    "/users/u/token": lambda: {"lifetime_s": 86400},
+}
+
+
+def test_every_route_that_takes_a_body_is_tried_with_its_largest():
+    paths = app.create(MagicMock()).openapi()["paths"]
+    taking = (path for path, methods in paths.items() if any("requestBody" in m for m in methods.values()))
+    assert {re.sub(r"(/(\w)\w+/){\w+}", r"\1\2", path.removeprefix("/v1")) for path in taking} == set(BODIES)
+
+
 def test_every_route_has_a_row():
     paths = app.create(MagicMock()).openapi()["paths"]
     routes = {f"{method.upper()} {re.sub('{.*?}', '*', path)}" for path in paths for method in paths[path]}
     assert len(routes) > 50 and routes - route_limits.ROUTES.keys() <= {"GET /healthz"}
 
 
-@pytest.mark.parametrize("path", LARGEST)
+@pytest.mark.parametrize("path", BODIES)
 async def test_the_largest_body_that_the_manual_allows_is_let_in(path):
-    assert (await caller().post(path, json=LARGEST[path]())).text == ""
+    method = "PATCH" if path == "/cohorts/c" else "POST"
+    assert (await caller().request(method, path, content=json.dumps(BODIES[path]()))).text == ""
 
 
 @pytest.mark.parametrize("path", LARGEST)
@@ -116,3 +166,17 @@ def test_random_ids_of_the_greatest_length_fit_their_block():
     blocks = id_blocks.pack(ids[::2], ids[1::2], "digest")
     stored = id_blocks.BlockedIds(id_blocks.ROWS, "digest", lambda wanted: [blocks[each] for each in wanted])
     assert stored.lists(0) == (ids[::2], ids[1::2])
+
+
+async def test_a_users_first_request_does_not_queue_with_unknown_tokens():
+    ledger, queues = AsyncMock(), []
+
+    async def holder_of(hashed):
+        queues.append(fairness.caller())
+        return User("ann", False) if hashed == token_hash("hers") else None
+
+    ledger.users.holder_of, ledger.users.holders.return_value = holder_of, {token_hash("hers"): "ann"}
+    http = caller(ledger=ledger)
+    for token, status in ("unknown", 401), ("hers", 200):
+        assert (await http.get("/me", headers={"Authorization": f"Bearer {token}"})).status_code == status
+    assert queues == ["(strangers)", "ann"]

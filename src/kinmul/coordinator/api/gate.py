@@ -47,7 +47,7 @@ REQUESTS_PER_USER = 2048
 SERVING = "serving"  # in a request's state: `Listener.serving`, which charges a connection to its user
 
 _STRANGERS = "(strangers)"  # all tokens that are not known yet share one user's turns at the ledger
-_REMEMBERED_TOKENS = 10_000
+_REMEMBERED_TOKENS, _LIST_TOKENS_EVERY_S = 10_000, 1.0
 _TOKEN_ID = re.compile(f"[0-9a-f]{{{proof.ID_DIGITS}}}")
 _UNKNOWN = "the token is unknown or was revoked; ask an administrator for one"
 _OPEN = ("/", "/healthz", "/openapi.json", "/pool/certificate")  # the last checks the pool's key itself
@@ -66,7 +66,10 @@ def problem(reason: str, message: str, status: int | None = None) -> Response:
 
 
 class RequestLimit:
-    """Limits something that requests hold while they are served. One user may hold a third of the total."""
+    """Limits something that requests hold while they are served. One user may hold a third of the total.
+
+    A sixteenth of that is left to each however full the total is, so that a few users cannot keep all out.
+    """
 
     def __init__(self, unit: str, per_user: int) -> None:
         self._unit, self._per_user = unit, per_user
@@ -74,7 +77,8 @@ class RequestLimit:
 
     @contextmanager
     def holding(self, user: str, amount: int) -> Iterator[None]:
-        if self._held[user] + amount > self._per_user or self._held.total() + amount > 3 * self._per_user:
+        is_full = self._held.total() + amount > 3 * self._per_user
+        if self._held[user] + amount > (self._per_user // 16 if is_full else self._per_user):
             raise Unavailable(
                 f"the server's request buffer is full ({self._per_user:,} {self._unit} for each user and "
                 f"{3 * self._per_user:,} in all); retry shortly"
@@ -95,6 +99,7 @@ class RequestGate:
         # Ordinary bodies are counted apart, or three users' half-sent completions would keep all others out.
         self._first_bytes = RequestLimit("bytes", REQUESTS_PER_USER * BODY_BYTES)
         self._large_answers = Turns()
+        self._next_listing_at = 0.0
         self._turns: dict[tuple[Queue, str], asyncio.Semaphore] = {}
         self._last_holders: dict[str, str] = {}  # by a token's hash; it grants nothing but a place in a queue
         self._hashes: dict[str, str] = {}  # by their first digits, for challenges
@@ -180,7 +185,7 @@ class RequestGate:
             with on_behalf_of(_STRANGERS):
                 hashed = await self._service.ledger.users.hash_beginning(token_id)
         if not hashed:
-            raise Refused("unauthorized", _UNKNOWN)
+            raise await self._unknown_token()
         self._hashes[token_id] = hashed
         if len(self._hashes) > _REMEMBERED_TOKENS:
             del self._hashes[next(iter(self._hashes))]
@@ -207,7 +212,15 @@ class RequestGate:
             if len(self._last_holders) > _REMEMBERED_TOKENS:
                 del self._last_holders[next(iter(self._last_holders))]
             return user
-        raise Refused("unauthorized", _UNKNOWN)
+        raise await self._unknown_token()
+
+    async def _unknown_token(self) -> Refused:
+        """It may be one of a flood. So all real ones are noted, and no user's first request waits in that."""
+        if (now := time.monotonic()) >= self._next_listing_at:
+            self._next_listing_at = now + _LIST_TOKENS_EVERY_S
+            self._last_holders = await self._service.ledger.users.holders(_REMEMBERED_TOKENS)
+            self._hashes = {hashed[: proof.ID_DIGITS]: hashed for hashed in self._last_holders}
+        return Refused("unauthorized", _UNKNOWN)
 
     async def _body_of(self, request: Request, user: User, limits: Limits, held: ExitStack) -> bytes:
         if "content-length" not in request.headers and "transfer-encoding" not in request.headers:

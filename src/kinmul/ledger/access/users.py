@@ -110,6 +110,12 @@ class Users:
             )
         return User(rows[0]["name"], rows[0]["admin"]) if rows else None
 
+    async def holders(self, most: int) -> dict[str, str]:
+        """The users' names by their tokens' hashes. It decides where a request queues, and grants nothing."""
+        sql = "SELECT token_hash, name FROM users WHERE token_hash IS NOT NULL LIMIT %(most)s"
+        rows = await self._database.run(sql, {"most": most}, confirm=False)
+        return {row["token_hash"]: row["name"] for row in rows}
+
     async def hash_beginning(self, digits: str) -> str | None:
         """That of a token which is or may become a user's. It serves a challenge, and grants nothing."""
         sql = """
