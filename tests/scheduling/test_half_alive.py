@@ -112,6 +112,13 @@ def test_the_only_two_workers_that_reach_each_other_are_soon_found(timeouts, bas
         assert ends(world)
 
 
+def test_so_are_two_among_more_workers_than_a_round_has_landmarks():
+    for seed in range(2):
+        world = Calm(seed, "cut off", machines=80, each=1, sick=78, p=1, q=2, basis="grid")
+        world.limit_s = 7200
+        assert ends(world)
+
+
 def test_workers_that_a_probe_found_cut_off_are_used_again_when_their_links_are_mended():
     world = Calm(0, "cut off", machines=25, each=1, sick=23, p=1, q=2, basis="grid", stripes=300)
     world.limit_s = 3600

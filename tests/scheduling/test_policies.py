@@ -339,6 +339,17 @@ def test_a_tile_counts_without_a_report_from_its_maker():
     assert world.job.cpu_s.get("multiply") == pytest.approx(8 * world.timing.product_s, rel=0.1)
 
 
+@pytest.mark.parametrize("mute", [False, True])
+def test_a_stalled_workers_tiles_are_decoded_and_checked(mute):
+    """The owner orders each decode. So it needs a timeout only if no worker ever reports a product."""
+    world = job(2, timeouts=mute)
+    world.groups[0][0].stalled_at = 0
+    for worker in world.workers.values():
+        worker.mute = mute
+    assert world.run() < math.inf and len(world.committed) == 8
+    assert mute or any(each.decoded for each in world.committed)
+
+
 def test_the_spares_divide_the_larger_cohorts_blocks_between_them():
     world = job(6)
     world.run()

@@ -1,0 +1,68 @@
+"""Jobs that wait far longer than they need to, and a user who takes all room."""
+
+import pytest
+
+from kinmul.errors import Refused
+from kinmul.scheduling import fairness
+from tests.coordinator import test_vouchers
+from tests.ledger.conftest import desk, server  # noqa: F401
+from tests.open_bugs.marker import BugShows, open_bug
+from tests.scheduling.examples import pool
+from tests.scheduling.test_half_alive import Calm, ends
+from tests.scheduling.test_racks import textbook_tiles_in_one_rack
+
+RATE = 1e14
+TINY, MEDIUM, LONG = 1e11, 1e14, 1e18
+
+
+@open_bug("N1132")
+def test_a_tiny_job_passes_a_medium_one_although_its_researcher_has_had_too_many_to_add_up():
+    running = fairness.rank(0, LONG, [], RATE), LONG
+    last_of_batch = fairness.rank(1, MEDIUM, [MEDIUM] * 100, RATE, running), MEDIUM
+    first = fairness.rank(101, TINY, [], RATE, last_of_batch), TINY
+    if fairness.rank(110, TINY, [], RATE, running, [first]) > fairness.rank(110, MEDIUM, [], RATE, running):
+        raise BugShows
+
+
+@open_bug("N1132")
+def test_a_tiny_job_passes_one_that_has_run_for_a_hundred_times_its_forecast():
+    running = fairness.rank(0, MEDIUM, [], RATE), MEDIUM
+    if fairness.rank(100, TINY, [], RATE, running) > running[0]:
+        raise BugShows
+
+
+@open_bug("N1133")
+async def test_a_textbook_job_ends_on_two_machines_of_which_one_spoils_its_reports():
+    code = test_vouchers.CODES["textbook"]
+    job = await test_vouchers.run(
+        lambda name, _: name == "w1", test_vouchers.misvouch, pool(2), code, ends=False
+    )
+    if not job.finished:
+        raise BugShows
+
+
+@open_bug("N1134")
+def test_a_job_does_not_wait_out_the_hung_disks_of_six_machines_of_eight():
+    worlds = (
+        Calm(seed, "disk hangs", machines=8, each=1, sick=6, p=1, q=2, basis="grid") for seed in range(12)
+    )
+    if not all(map(ends, worlds)):
+        raise BugShows
+
+
+@open_bug("N1135")
+async def test_without_a_quota_one_users_cohorts_leave_room_for_anothers(desk):  # noqa: F811
+    ledger = desk.open(store_bytes=800)
+    with pytest.raises(Refused):
+        for number in range(11):
+            await ledger.cohorts.begin("ann", str(number), 1, 1, 80)
+    try:
+        await ledger.cohorts.begin("bob", "his first", 1, 1, 8)
+    except Refused:
+        raise BugShows from None
+
+
+@open_bug("N1136")
+def test_a_jobs_last_tiles_reach_a_rack_of_one_worker():
+    if textbook_tiles_in_one_rack("aaaab"):
+        raise BugShows
