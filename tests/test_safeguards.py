@@ -82,6 +82,20 @@ SAFEGUARDS = {
         "steps/test_kept_matrix.py -k one_witness",
         "assert ",
     ),
+    "lost replies are made oldest first": Sabotage(
+        "scheduling/policies/products.py",
+        "URGENT - stripe.urgency",
+        "URGENT",
+        "scheduling/test_churn.py::test_so_does_a_textbook_job_with_short_lived_workers[12000-1]",
+        "assert inf",
+    ),
+    "no stripe is opened while a lost reply waits": Sabotage(
+        "scheduling/policies/products.py",
+        "stripe.replies or may_open(slot.group)",
+        "True",
+        "scheduling/test_churn.py::test_so_does_a_textbook_job_with_short_lived_workers[12000-1]",
+        "assert inf",
+    ),
     "the check's own codings": Sabotage(
         "worker/tasks/sketching.py",
         "pairs = codings.required(plan.reducer.kind, has_missing=has_missing, centred=not plan.rounding)",

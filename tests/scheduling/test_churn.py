@@ -38,6 +38,7 @@ def test_a_job_keeps_going_while_workers_come_and_go(options, markers, every_s):
 
 
 @pytest.mark.parametrize(("markers", "every_s"), [(12_000, 1), (60_000, 3.5)])
-def test_so_does_a_textbook_job_whose_workers_each_live_for_under_eight_products(markers, every_s):
+def test_so_does_a_textbook_job_with_short_lived_workers(markers, every_s):
+    """Each lives for under eight products."""
     limit_s = 5 * seconds({"basis": "monomial"}, markers)
     assert seconds({"basis": "monomial"}, markers, every_s, limit_s) < limit_s

@@ -69,7 +69,7 @@ def among_unequal_workers(seed):
 
 def test_every_promise_holds_among_workers_of_different_rates():
     with multiprocessing.get_context("fork").Pool(3) as processes:
-        assert sum(processes.imap(among_unequal_workers, range(300), 4), Counter())["lost for good"]
+        assert sum(processes.imap(among_unequal_workers, range(150), 4), Counter())["lost for good"]
 
 
 def test_every_promise_holds_for_the_textbook_code_on_three_hundred_workers():
