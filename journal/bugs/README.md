@@ -16,6 +16,11 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N913 | [Under `kinmul up --ray`, any user of that Ray can read the administrator's token](N913-rays-users-read-the-token.md) | a testing model |
 | R20 | [A user who comes under a public name gets only one gateway](R20-public-names-get-one-gateway.md) | a testing model |
 | N1081 | [A block of a large table that goes blank under the running ledger is noticed only after some minutes](N1081-a-block-goes-blank-under-the-running-ledger.md) | a testing model |
+| N1132 | [Small jobs can wait behind larger ones, after 200 jobs beside one long job or behind a job that far outlasts its forecast](N1132-small-jobs-can-wait-behind-larger-ones.md) | a reviewing model |
+| N1133 | [On a pool of two machines, a textbook job waits for a third if one of them spoils every report](N1133-two-machines-and-a-spoiling-checker.md) | a reviewing model |
+| N1134 | [If the disks of most machines hang at once, a job can stand still for two minutes](N1134-most-disks-hang.md) | a reviewing model |
+| N1135 | [Unless the operator sets a quota, one user can fill the store](N1135-one-user-can-fill-the-store.md) | a reviewing model |
+| N1136 | [If the other racks have only a worker or two, a job may not be done until the store is back](N1136-last-tiles-stay-in-one-rack.md) | a testing model |
 
 ## Settled
 
@@ -459,3 +464,15 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N940 | [One blank block on one ledger disk loses done jobs, and gives another job's table](N940-a-blank-block-of-the-ledger.md) | a testing model |
 | N941 | [One flipped bit on one ledger disk crashes every coordinator](N941-one-bit-of-the-ledger-crashes-coordinators.md) | a testing model |
 | N1080 | [Blank blocks of indexes and of `totals`, and those that were filled again, go unseen](N1080-blank-blocks-that-were-not-searched.md) | a testing model |
+| N841 | [Reuse keeps a waiting job's room for ever](N841-reuse-keeps-a-waiting-jobs-room.md) | a testing model |
+| N1120 | [An upload is confirmed on one machine's count of its calls](N1120-an-upload-rests-on-one-machines-count.md) | a reviewing model |
+| N1121 | [A bug in a reducer is the same on both machines, so its wrong tile passes](N1121-a-reducers-bug-passes-the-check.md) | a reviewing model |
+| N1122 | [One slow or lost worker holds up an exact PCA](N1122-a-slow-keeper-slows-an-exact-pca.md) | a reviewing model |
+| N1123 | [A textbook job comes to a standstill while workers come and go](N1123-a-textbook-job-crawls-under-churn.md) | a reviewing model |
+| N1124 | [Workers with many cores get a large job cut into countless small tiles](N1124-many-cores-give-small-tiles.md) | a reviewing model |
+| N1125 | [A fetch for a deleted cohort fails another user's task](N1125-a-deleted-cohort-fails-anothers-task.md) | a testing model |
+| N1126 | [A tally takes twice a worker's memory](N1126-a-tally-takes-twice-a-workers-memory.md) | a testing model |
+| N1127 | [A textbook job keeps a tile in one rack, and waits for a store that is down](N1127-a-textbook-tile-stays-in-one-rack.md) | a testing model |
+| N1128 | [A tile keeps its room after a takeover, and a first matrix is not accepted without the store](N1128-a-takeover-and-a-first-matrix-wait.md) | a reviewing model |
+| N1129 | [PC-Relate is refused for the quota only after all its other jobs](N1129-pc-relate-is-refused-late.md) | a reviewing model |
+| N1137 | [Four tests of stalls and of spoilt chunks had been weakened](N1137-tests-of-stalls-were-weakened.md) | a reviewing model |
