@@ -38,6 +38,8 @@ Simulated seconds, or the stripes done after 200 s (first three columns) and 900
 | D and E | 91 | 109 | 71 stripes | 571 | 88 stripes |
 | C, D and E | 91 | 115 | 86 stripes | 460 | 750 |
 | D, and C only if more wait than there are threads | 80 | 112 | 73 stripes | 475 | 94 stripes |
-| **C and D** | 79 | 105 | 200 | 515 | 846 |
+| C and D | 79 | 105 | 200 | 515 | 846 |
+| **C** | 91 | 104 | 84 stripes | 514 | 706 |
 
-So C came back, since only with it does every column end.
+So C came back. D went in with it, but its safeguard test then passed without it, and it went out again.
+With 6 x 6 of 42, a job of 33 s and a death every half second, no stripe at all was done in 200 s. With C the job takes 143 s, and with C and D 170.

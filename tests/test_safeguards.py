@@ -82,13 +82,6 @@ SAFEGUARDS = {
         "steps/test_kept_matrix.py -k one_witness",
         "assert ",
     ),
-    "lost replies are made oldest first": Sabotage(
-        "scheduling/policies/products.py",
-        "URGENT - stripe.urgency",
-        "URGENT",
-        "scheduling/test_churn.py::test_so_does_a_textbook_job_with_short_lived_workers[12000-1]",
-        "assert inf",
-    ),
     "no stripe is opened while a lost reply waits": Sabotage(
         "scheduling/policies/products.py",
         "stripe.replies or may_open(slot.group)",

@@ -206,7 +206,6 @@ class Stripe:
     repairs: bool = False  # it makes lost segments again, each with the very tiles that it had
     taken_back: bool = False  # so its tiles still list their checks
     last_wave: bool = False
-    urgency: int = 0  # of its lost replies, so that all workers make up for the same stripe first
     answers: int = 0  # products that have ever finished
     replies: dict[int, list[Run]] = field(default_factory=dict)  # by point, once that has been dealt
     strikes: dict[StrikeKey, tuple[int, float]] = field(default_factory=dict)  # how many, and the last's time

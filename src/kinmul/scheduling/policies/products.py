@@ -11,7 +11,7 @@ import math
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from functools import cache
-from itertools import accumulate, chain, cycle
+from itertools import accumulate, chain
 
 from kinmul.planning.memory import OVERSIZE, tiles_that_fit
 from kinmul.planning.pool import WorkerView
@@ -32,7 +32,6 @@ from kinmul.scheduling.state import (
 
 MOST_ATTEMPTS = 3  # at one point of one stripe at once, not counting workers that are down
 URGENT, AHEAD, ORDINARY = -1, 0, 1
-URGENCIES = 100  # that a textbook code's stripes take in turn. More would put them before other jobs' tasks
 BLOCK_FETCH = 0.75  # of a product's time, for each of its two blocks that a worker lacks
 STRONGER = 1.5  # times the rate of a member, from which another helps it although it has blocks to fetch
 
@@ -45,7 +44,6 @@ class Products:
         self._most = most  # stripes in a batch
         self._segment_bytes = segment_bytes
         self._sure = tiles_that_fit(state.plan, OVERSIZE * segment_bytes)  # so many never overflow
-        self._urgencies = cycle(reversed(range(URGENCIES)))
         self.depth = 2  # products that each thread has in hand
 
     def give(self, group: Group, stripes: list[Stripe]) -> None:
@@ -105,7 +103,7 @@ class Products:
                 return False
             for tile in stripe.tiles.values():
                 tile.repeated |= late and tile.point in (point, None)
-            self._issue(slot, stripe, point, URGENT - stripe.urgency if late else AHEAD)
+            self._issue(slot, stripe, point, URGENT if late else AHEAD)
         return True
 
     def rounds_in_hand(self, group: Group | None) -> float:
@@ -342,8 +340,6 @@ class Products:
         return min(others, key=drawbacks, default=None)
 
     def _issue(self, slot: Slot, stripe: Stripe, point: int, priority: int) -> None:
-        if not (self._plan.systematic or stripe.replies):
-            stripe.urgency = next(self._urgencies)
         state, runs = self._state, stripe.replies.setdefault(point, [])
         runs[:] = [run for run in runs if run.state is not RunState.DROPPED]
         most_bytes = OVERSIZE * self._segment_bytes * (stripe.size > self._sure and not stripe.repairs)
