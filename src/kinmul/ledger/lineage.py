@@ -24,6 +24,13 @@ def versions_of(cohort: str) -> str:
         WHERE lineage = (SELECT lineage FROM cohorts WHERE id = {cohort}) AND id <> {cohort}), {cohort})"""
 
 
+def every_version_ever(cohort: str) -> str:
+    """A query for this ID and those of the cohort's other versions, also if their rows are gone."""
+    known = "(SELECT id, lineage FROM cohorts UNION ALL TABLE forgotten_versions) AS known"
+    return f"""SELECT {cohort}::text UNION SELECT id FROM {known}
+        WHERE lineage = (SELECT lineage FROM {known} WHERE id = {cohort} LIMIT 1)"""
+
+
 def ready_versions(cohort: str) -> str:
     """A query for the versions of one of the user's cohorts. Each is based on all that have fewer samples."""
     return f"""SELECT id, name, samples, shared FROM (

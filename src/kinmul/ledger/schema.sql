@@ -219,6 +219,14 @@ BEGIN
     RETURN NULL;
 END $$;
 
+CREATE FUNCTION note_forgotten_version() RETURNS trigger
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+    INSERT INTO forgotten_versions VALUES (OLD.id, OLD.lineage) ON CONFLICT DO NOTHING;
+    RETURN NULL;
+END $$;
+
 CREATE FUNCTION note_spent_key() RETURNS trigger
     LANGUAGE plpgsql
     AS $$
@@ -501,6 +509,11 @@ CREATE VIEW erased_cohorts AS
  SELECT id
    FROM erasures;
 
+CREATE TABLE forgotten_versions (
+    id text NOT NULL,
+    lineage text NOT NULL
+);
+
 CREATE UNLOGGED TABLE gateways (
     name text NOT NULL,
     node_start text NOT NULL
@@ -777,6 +790,9 @@ ALTER TABLE ONLY cohorts
 ALTER TABLE ONLY ended_shares
     ADD CONSTRAINT ended_shares_pkey PRIMARY KEY (cohort, recipient);
 
+ALTER TABLE ONLY forgotten_versions
+    ADD CONSTRAINT forgotten_versions_pkey PRIMARY KEY (id);
+
 ALTER TABLE ONLY gateways
     ADD CONSTRAINT gateways_pkey PRIMARY KEY (name);
 
@@ -920,6 +936,8 @@ CREATE UNIQUE INDEX cohorts_user_name_name_idx ON cohorts USING btree (user_name
 
 CREATE INDEX cohorts_views_of_views ON cohorts USING btree (view_of) WHERE ((view_of IS NOT NULL) AND (state = 'ready'::text));
 
+CREATE INDEX forgotten_versions_by_lineage ON forgotten_versions USING btree (lineage);
+
 CREATE INDEX group_members_user_name_idx ON group_members USING btree (user_name);
 
 CREATE INDEX jobs_a_idx ON jobs USING btree (a);
@@ -997,6 +1015,8 @@ CREATE TRIGGER end_shares AFTER UPDATE OF deleted_at ON jobs FOR EACH ROW WHEN (
 CREATE TRIGGER note_ended_share AFTER UPDATE OF state, shared ON cohorts FOR EACH ROW WHEN (((old.state = 'ready'::text) AND old.shared AND (NOT ((new.state = 'ready'::text) AND new.shared)))) EXECUTE FUNCTION note_ended_share();
 
 CREATE TRIGGER note_ended_share AFTER DELETE ON shares FOR EACH ROW WHEN ((old.kind = 'cohort'::text)) EXECUTE FUNCTION note_ended_share();
+
+CREATE TRIGGER note_forgotten_version AFTER DELETE ON cohorts FOR EACH ROW WHEN ((old.lineage IS NOT NULL)) EXECUTE FUNCTION note_forgotten_version();
 
 CREATE TRIGGER note_spent_key AFTER UPDATE OF state, key ON cohorts FOR EACH ROW WHEN (((old.key IS NOT NULL) AND ((new.key IS NULL) OR (new.state = 'deleted'::text)))) EXECUTE FUNCTION note_spent_key();
 

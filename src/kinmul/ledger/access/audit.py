@@ -9,7 +9,7 @@ from datetime import datetime
 import msgspec
 
 from kinmul.ledger.database import IN_INDEX_ORDER, Database
-from kinmul.ledger.lineage import versions_of
+from kinmul.ledger.lineage import every_version_ever
 from kinmul.protocol.models import AuditAction
 
 # Downloading a table takes many requests. Those of one reader within this time share an entry.
@@ -58,7 +58,7 @@ def _newest(columns: list[str]) -> str:
 
 def _of_all_versions(newest: str) -> str:
     """Asks that query about each version of the subject."""
-    return f"""SELECT entries.* FROM unnest({versions_of("%(subject)s")}) AS version,
+    return f"""SELECT entries.* FROM ({every_version_ever("%(subject)s")}) AS versions (version),
         LATERAL ({newest.replace("%(subject)s", "version")}) AS entries ORDER BY id DESC LIMIT %(limit)s"""
 
 
