@@ -2,6 +2,7 @@
 
 from unittest.mock import AsyncMock
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -62,3 +63,7 @@ async def test_a_store_that_has_gone_back_leaves_it_a_view(monkeypatch):
     listed.append(keys.cohort_chunk("v", digests[0]))
     await views.make_real(service, "ann", view)
     service.ledger.views.detach.assert_awaited_once()
+    service.ledger.views.detach.side_effect = [False, True, True]
+    service.ledger.views.views_of.side_effect = [[], [msgspec.structs.replace(view, id="late")]]
+    await views.make_real(service, "ann", view)
+    assert [call.args[1] for call in service.ledger.views.detach.await_args_list[1:]] == ["v", "late", "v"]

@@ -112,6 +112,36 @@ async def test_a_view_of_an_earlier_version_keeps_no_later_batch(desk, ledger):
     assert await collected(desk) == {second.id}
 
 
+async def test_the_log_of_a_cohort_has_the_versions_that_were_collected(desk, ledger):
+    async def readings(subject):
+        asked = {"subject": subject.id, "actor": "bob", "before": None, "limit": 9, "all_versions": True}
+        return [entry.subject for entry in await ledger.audit.newest("ann", **asked)]
+
+    first, second = await versions(desk, 2, shared=True)
+    await ledger.cohorts.labels("bob", second.id)
+    for version in (second, first):
+        await ledger.cohorts.delete("ann", version.id)
+        assert version.id in await collected(desk)
+        assert await readings(first) == await readings(second) == [second.id]
+
+
+@pytest.mark.parametrize("first", ["the filter", "the copy"])
+async def test_no_view_reads_past_a_parent_that_is_copied_meanwhile(desk, ledger, first):
+    middle = await derive(ledger, "ann", upload := await desk.cohort())
+    found = (await ledger.cohorts.find("ann", middle.id))[middle.id]
+    last = replace(middle, id=(await ledger.cohorts.begin("ann", "last", 8, 40, 1, found, choice="e 1")).id)
+    steps = [
+        ledger.cohorts.complete("ann", last, PackedLabels({}, b"", b""), None, False),
+        ledger.views.detach("ann", middle.id, BATCH),
+    ]
+    for step in steps if first == "the filter" else reversed(steps):
+        await step
+    readers = {each.facts.id for each in await ledger.cohorts.visible("ann") if each.facts.view}
+    assert last.view.parent == upload and readers == (
+        {middle.id, last.id} if first == "the filter" else set()
+    )
+
+
 async def test_the_key_of_a_deleted_cohort_takes_room_only_once_its_upload_goes_on(desk):
     cohorts = desk.open(quota_bytes=100).cohorts
     await cohorts.delete("ann", (await cohorts.begin("ann", "key", 8, 40, BATCH)).id)

@@ -27,7 +27,7 @@ from kinmul.data.chunks import (
     read_index,
     row_bytes,
 )
-from kinmul.errors import KinmulError, Refused
+from kinmul.errors import KinmulError, Refused, Unavailable
 from kinmul.gateway import signing
 from kinmul.integrity import bucket, marks
 from kinmul.ledger.idempotency import has_turn
@@ -478,6 +478,8 @@ async def _confirm(
         return cohort
     if (await find_upload(service, user, upload.id)).state == "ready":
         return await find_cohort(service, user, upload.id)
+    if facts.view:
+        raise Unavailable(f"cohort {upload.parent} has changed while it was being filtered; try again")
     raise Refused(
         "bad-input",
         f"the name {asked.name!r} {models.NAME_GIVEN_SINCE}; to take it all the same, upload again, or "

@@ -84,7 +84,9 @@ async def make_real(service: Service, user: str, cohort: CohortFacts) -> None:
         raise
     await marks.mark(service.ledger.marks, service.store)
     for each in reversed(charged):  # so that another try finds those that this one leaves
-        await records.detach(user, *each)
+        if not await records.detach(user, *each):  # it was filtered again meanwhile
+            await make_real(service, user, cohort)
+            return
 
 
 async def store_chunks(service: Service, user: str, cohort: CohortFacts, which: slice) -> None:

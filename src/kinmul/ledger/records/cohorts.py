@@ -202,8 +202,10 @@ _COMPLETED = """state = 'ready', name = %(name)s, shared = %(shared)s, facts = %
         %(source)s),
     label_digests = %(digests)s, sample_labels = %(samples)s, marker_labels = %(markers)s,
     size_bytes = size_bytes + %(size)s, touched_at = clock_timestamp()"""
+# A view may read its grandparent's chunks only while its parent does, or it would be deleted with those.
 _CAN_BE_READ = """(nullif(%(view_of)s, parent) IS NULL
-    OR (SELECT state IN ('ready', 'inherited') FROM cohorts viewed WHERE viewed.id = %(view_of)s))"""
+    OR (SELECT state IN ('ready', 'inherited') FROM cohorts viewed WHERE viewed.id = %(view_of)s)
+    AND (SELECT p.facts -> 'view' IS NOT NULL FROM cohorts p WHERE p.id = cohorts.parent))"""
 _IN_TIME = f"""state = 'staging' AND base IS NULL AND NOT {_given_since("%(namings)s")} AND {WITHIN_QUOTA}
     AND {_CAN_BE_READ}"""
 _COMPLETE = f"""
@@ -467,8 +469,8 @@ class Cohorts:
     ) -> CohortRecord | None:
         """The cohort as the first completion left it, or None if the upload was dropped meanwhile.
 
-        None also if the name has been given after the user's first `namings`. The upload then stays open,
-        as it does when it is refused because the labels would exceed the quota.
+        None also if the name has been given after the user's first `namings`, or if a view's parent has
+        just become a copy. The upload then stays open, as it does if its labels would exceed the quota.
         """
         named = {"name": name, "shared": shared, "source": source, "namings": namings}
         values = named | {"first_chunk": first_chunk}

@@ -22,17 +22,26 @@ _IS_A_VIEW = f"{OWN} AND state = 'ready' AND facts -> 'view' IS NOT NULL"
 _REFUND = (
     f"UPDATE cohorts SET size_bytes = size_bytes - %(size)s, copied = false WHERE {_IS_A_VIEW} AND copied"
 )
-# Another request, which was refused, may have taken the charge back meanwhile.
-_DETACH = f"""UPDATE cohorts SET facts = facts::jsonb - 'view', copied = true,
-    size_bytes = size_bytes + CASE WHEN copied THEN 0 ELSE %(size)s END WHERE {_IS_A_VIEW}"""
 # A view of a view reads the same cohort as that one.
-_VIEWS_OF = """
+_READS_THE_SAME = "child.view_of IS NOT NULL AND child.facts -> 'view' IS NOT NULL"
+# Another request, which was refused, may have taken the charge back meanwhile.
+_DETACH = f"""
+{ONE_AT_A_TIME}
+UPDATE cohorts SET facts = facts::jsonb - 'view', copied = true,
+    size_bytes = size_bytes + CASE WHEN copied THEN 0 ELSE %(size)s END
+WHERE {_IS_A_VIEW} AND NOT EXISTS (
+    SELECT FROM (
+        SELECT * FROM cohorts WHERE parent = %(id)s AND state IN ('staging', 'ready') OFFSET 0) AS child
+    WHERE {_READS_THE_SAME});
+SELECT 1 FROM cohorts WHERE {_IS_A_VIEW}
+"""
+_VIEWS_OF = f"""
 WITH RECURSIVE family AS (
     SELECT %(id)s::text AS id, NULL::json AS facts
     UNION ALL
     SELECT child.id, child.facts FROM family, LATERAL (
         SELECT * FROM cohorts WHERE parent = family.id AND state IN ('staging', 'ready') OFFSET 0) AS child
-    WHERE child.view_of IS NOT NULL AND child.facts -> 'view' IS NOT NULL
+    WHERE {_READS_THE_SAME}
 ) SELECT facts FROM family WHERE facts IS NOT NULL
 """
 
@@ -59,6 +68,6 @@ class Views:
         """If the copying was refused."""
         await self._database.run(_REFUND, {"user": user, "id": cohort_id, "size": size})
 
-    async def detach(self, user: str, cohort_id: str, size: int) -> None:
-        """Once the store has all its chunks."""
-        await self._database.run(_DETACH, {"user": user, "id": cohort_id, "size": size})
+    async def detach(self, user: str, cohort_id: str, size: int) -> bool:
+        """Once the store has all its chunks. False if one of its own views has yet to be copied."""
+        return not await self._database.run(_DETACH, {"user": user, "id": cohort_id, "size": size})
