@@ -29,10 +29,13 @@ from kinmul.ops import doctor
 from kinmul.ops.backup import transfer
 from kinmul.ops.backup.archive import Archive
 from kinmul.ops.backup.choice import choose
+from kinmul.ops.nodes import last_tiles
 from kinmul.planning.plan import CohortFacts
 from kinmul.protocol.tiles import Copied, Copy
 from kinmul.store import keys
 from kinmul.store.client import Store
+from kinmul.worker.segments.archiving import Copier
+from kinmul.worker.segments.tile_files import TileFiles
 from tests.ledger.conftest import server  # noqa: F401 (a fixture)
 from tests.ledger.desk import Desk, Server, verified
 from tests.ledger.test_own_postgresql import Database
@@ -391,6 +394,25 @@ async def test_no_tile_is_archived_to_or_missed_in_the_others_bucket(sites: list
     assert copy.desk.server.sql("SELECT good FROM segments") == [True] * 4
 
 
+@pytest.mark.parametrize("by", ["the worker", "its node"])
+async def test_a_worker_that_stops_archives_only_to_its_own_clusters_bucket(
+    sites: list[Site], tmp_path: Path, by: str
+):
+    async def stop(config: Config) -> bool:
+        if by == "the worker":
+            await Copier(TileFiles(tmp_path / "tiles", 1000), Store(config)).copy_all(60)
+        else:
+            await last_tiles.archive(config, [tmp_path / "tiles"], until=time.monotonic() + 60, stalled_s=60)
+        return await site.store.has(keys.table_tile("j-1", digest))
+
+    site, digest = sites[0], chunks.digest(CHUNK)
+    await TileFiles(tmp_path / "tiles", 1000).put("j-1", digest, CHUNK)
+    await site.store.put(keys.LEDGERS + "one", b"?")  # as earlier versions leave it
+    await claims.claim(site.store, "one")
+    assert not await stop(msgspec.structs.replace(site.bucket_of, cluster_id="another"))
+    assert await stop(msgspec.structs.replace(site.bucket_of, cluster_id=site.store.cluster_id))
+
+
 async def test_a_tile_that_a_worker_puts_into_the_former_store_is_not_archived(sites: list[Site]):
     former, present = sites
     await present.unarchived_table()
@@ -493,6 +515,19 @@ async def test_a_backup_in_which_a_bit_flips_makes_no_snapshot_and_the_next_is_w
     assert Archive(tmp_path).names() == []
     await copy.restore(await original.back_up(tmp_path))
     assert await copy.objects(cohort) == 2
+
+
+async def test_an_interrupted_backup_loses_nothing_and_its_folder_is_its_owners_alone(
+    sites: list[Site], tmp_path: Path
+):
+    original, copy = sites
+    first, archive = await original.upload(), await original.back_up(folder := tmp_path / "backups")
+    second, names = await original.upload(), archive.names()
+    with archive.locked(writing=True), pytest.raises(RuntimeError):
+        await transfer.back_up(original.config, archive, progress=Mock(side_effect=RuntimeError))
+    assert archive.names() == names and not folder.stat().st_mode & 0o077
+    await copy.restore(await original.back_up(folder))
+    assert await copy.objects(first) == await copy.objects(second) == 2
 
 
 async def test_an_object_in_which_a_bit_flips_during_a_restore_is_read_again(

@@ -14,13 +14,14 @@ import shutil
 import sqlite3
 import tarfile
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
 from kinmul import disks
 from kinmul.bundled.folder import files
 from kinmul.bundled.folder.layout import Layout
-from kinmul.bundled.folder.seaweed import conversion, old_copy
+from kinmul.bundled.folder.seaweed import conversion, old_copy, volumes
 from kinmul.config import MIB
 from kinmul.errors import Unavailable
 from kinmul.store import durability, keys
@@ -207,6 +208,26 @@ def test_volumes_that_lie_behind_a_link_are_erased_too(tmp_path):
     assert convert(layout) == expected
     old_copy.remove(layout)
     assert not list(tmp_path.rglob("*.dat"))
+
+
+@pytest.mark.parametrize("lacking", ["with its name", "without it"])
+def test_old_files_in_doubt_keep_only_what_the_store_lacks(tmp_path, monkeypatch, lacking):
+    def holds(text):
+        return any(text in path.read_bytes() for path in old_copy.folder(layout).glob("volumes/*_*.dat"))
+
+    layout, _ = unpack(tmp_path)
+    if lacking == "without it":
+        sql(layout, "DELETE FROM kinmul WHERE directory = '/tables/last'")
+    served = convert(layout)
+    assert holds(b"second")
+    monkeypatch.setattr(old_copy, "_lacking", lambda *_: {LAST})
+    assert LAST in old_copy.why_wanted(Mock(bucket="kinmul"), layout, objects_of(layout))
+    left = volumes.of(old_copy.folder(layout) / "volumes").values()
+    readable = {
+        each._data(record) for each in left for records in each._records.values() for record in records
+    }
+    assert {data for data in readable if data and any(data)} == {b"only in the log"}
+    assert not holds(b"second") and convert(layout) == served
 
 
 def test_old_files_in_doubt_go_only_when_a_current_ledger_misses_nothing(tmp_path):

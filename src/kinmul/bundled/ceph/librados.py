@@ -10,7 +10,8 @@ import struct
 import sys
 
 INDEX_POOL = "default.rgw.buckets.index"
-REMEMBER_S = 7 * 24 * 3600  # a write or deletion whose gateway died is miscounted in the quota for as long
+# A write or deletion whose gateway died is miscounted in the quota for as long.
+REMEMBER_S = 10 * 365 * 24 * 3600
 
 
 def command(action: str, arguments: list[str]) -> list[str]:

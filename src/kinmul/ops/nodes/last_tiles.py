@@ -13,6 +13,7 @@ from pathlib import Path
 
 from kinmul.config import Config
 from kinmul.errors import KinmulError
+from kinmul.integrity import claims
 from kinmul.protocol.tiles import Copy
 from kinmul.store import keys
 from kinmul.store.client import Store
@@ -45,8 +46,18 @@ async def archive(config: Config, folders: Sequence[Path], *, until: float, stal
 
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(patience_s()) as timeout:
+            if tiles and await _is_foreign(store):
+                log.error("The bucket is another cluster's, so the tiles stay on this node's disk.")
+                return
             await asyncio.gather(*(stream(timeout) for _ in range(AT_ONCE)))
     log.info("Of the %d tiles on this node's disk, the store has %d.", len(tiles), archived)
+
+
+async def _is_foreign(store: Store) -> bool:
+    while True:
+        with contextlib.suppress(KinmulError):
+            return await claims.is_of_another_cluster(store)
+        await asyncio.sleep(_RETRY_S)
 
 
 async def _archive_tile(store: Store, copier: Copier, job: str, digest: str) -> bool:

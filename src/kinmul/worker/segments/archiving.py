@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable
 
 from kinmul.errors import Corrupt, KinmulError, Refused
+from kinmul.integrity import claims
 from kinmul.protocol.tiles import Copied, Copy
 from kinmul.store import keys
 from kinmul.store.client import Store, again_if_changed
@@ -64,9 +65,10 @@ class Copier:
                 for job, digest in waiting:
                     await self._copy_once((job, digest, 0))
 
-        with contextlib.suppress(TimeoutError):
+        with contextlib.suppress(TimeoutError, KinmulError):
             async with asyncio.timeout(seconds):
-                await asyncio.gather(*(stream() for _ in range(AT_ONCE)))
+                if before and not await claims.is_of_another_cluster(self._store):
+                    await asyncio.gather(*(stream() for _ in range(AT_ONCE)))
         after = self._files.unarchived()
         return bool(after) and bool(set(before) - set(after))
 

@@ -2,15 +2,19 @@
 
 If every record was copied, they go at once. Bytes without a name are what a crash leaves of a deletion, but
 also what is left of an object whose name has rotted. Only the ledger knows which of the two it was.
+While those are kept, all else is erased from the old files, so that a user's deletion reaches every copy.
 """
 
 import asyncio
+import functools
 import shutil
+from collections import defaultdict
 from pathlib import Path
 
 from kinmul import disks
 from kinmul.bundled.folder.layout import Layout
 from kinmul.bundled.folder.objects import Objects
+from kinmul.bundled.folder.seaweed import names, volumes
 from kinmul.config import Config
 from kinmul.data.chunks import read_index
 from kinmul.errors import Corrupt, Unavailable
@@ -47,12 +51,28 @@ def remove(layout: Layout) -> None:
         disks.sync(layout.data)
 
 
+@functools.lru_cache(1)  # since it reads all that is left
+def erase_all_but(old: Path, bucket: str, wanted: frozenset[str]) -> None:
+    """Leaves only the bytes of these objects, and those that have no name or are damaged."""
+    entries = names.read(old / "names.sqlite", bucket).entries
+    unwanted, kept = defaultdict[int, set[int]](set), defaultdict[int, set[int]](set)
+    for key, entry in entries.items():
+        for part in entry.parts:
+            (kept if key in wanted else unwanted)[part.volume].add(part.key)
+    for number, volume in volumes.of(old / "volumes").items():
+        volume.erase((unwanted[number] | volume.deleted_keys()) - kept[number])
+
+
 def why_wanted(config: Config, layout: Layout, objects: Objects) -> str:
-    """Empty if the store has all that the ledger refers to. Raises `Unavailable` if that cannot be told."""
+    """Empty if the store has all that the ledger refers to. Raises `Unavailable` if that cannot be told.
+
+    Otherwise it erases from the old files whatever the store does not lack.
+    """
     if lacking := _lacking(config, objects):
         lacking &= _lacking(config, objects)  # what was being deleted is no longer in the ledger
     if not lacking:
         return ""
+    erase_all_but(folder(layout), config.bucket, frozenset(lacking))
     return f"{folder(layout)} is kept, since the store lacks {min(lacking)}; see docs/store.md"
 
 

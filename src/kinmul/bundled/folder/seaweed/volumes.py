@@ -44,19 +44,32 @@ class Volume:
     def live_keys(self) -> set[int]:
         return {key for key, records in self._records.items() if records[-1].size}
 
+    def deleted_keys(self) -> set[int]:
+        return self._records.keys() - self.live_keys()
+
     def read(self, part: Part) -> bytes | None:
         """None unless a record has the part's key, cookie and size, and passes its CRC."""
         for record in reversed(self._records.get(part.key, [])):
-            if not record.size or record.cookie != part.cookie:
-                continue
-            with contextlib.suppress(OSError, EOFError, zlib.error), self.path.open("rb") as file:
-                file.seek(record.offset + _HEADER.size)
-                data, flags = file.read(record.data_size), file.read(1)[0]
-                file.seek(record.offset + _BODY_AT + record.size)
-                if int.from_bytes(file.read(4)) == google_crc32c.value(data):
-                    data = gzip.decompress(data) if flags & _COMPRESSED else data
-                    if len(data) == part.size:
-                        return data
+            data = self._data(record) if record.cookie == part.cookie else None
+            if data is not None and len(data) == part.size:
+                return data
+        return None
+
+    def erase(self, keys: set[int]) -> None:
+        """Overwrites their data. It spares a record that fails its CRC, whose size may be wrong."""
+        with self.path.open("r+b", buffering=0) as file:
+            for record in (record for key in keys for record in self._records.get(key, [])):
+                if self._data(record):
+                    os.pwrite(file.fileno(), bytes(record.data_size), record.offset + _HEADER.size)
+            os.fsync(file.fileno())
+
+    def _data(self, record: _Record) -> bytes | None:
+        with contextlib.suppress(OSError, EOFError, zlib.error), self.path.open("rb") as file:
+            file.seek(record.offset + _HEADER.size)
+            data, flags = file.read(record.data_size), file.read(1)[0]
+            file.seek(record.offset + _BODY_AT + record.size)
+            if record.size and int.from_bytes(file.read(4)) == google_crc32c.value(data):
+                return gzip.decompress(data) if flags & _COMPRESSED else data
         return None
 
 
