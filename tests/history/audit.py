@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
-from tests.history import trespass
+from tests.history import growing, trespass
 from tests.history.record import ENDED, Call, History, read
 from tests.history.recorder import Recorder
 from tests.history.truth import Matrix, Recipe
@@ -23,7 +23,7 @@ def users_of(history: History, url: str, token: str, recorder: Recorder) -> Iter
     admin = User("admin", url, token, recorder, TIMEOUT_S)
     users = {
         name: User(name, url, admin.client.replace_token(name), recorder, TIMEOUT_S)
-        for name in history.setting["users"]
+        for name in {*history.setting["users"], *(call.user for call in history.of("first batch"))}
     }
     try:
         for worker in admin.pool().got:
@@ -70,6 +70,9 @@ def audit(url: str, token: str, recorder: Recorder) -> None:
             read_back(user, job, deadline, history.matrix(submissions[job]))
 
         list(pool.map(look_at, submissions))
+        for call in history.of("first batch"):
+            if call.ok:
+                growing.read_table(users[call.user], call.sent["name"], TIMEOUT_S, reuse=False)
         probes = probe_cohorts(history, users, pool)
         list(pool.map(lambda call: erase(users[call.user], call.got["id"], url), probes[:ERASED]))
         users["admin"].audit_log()

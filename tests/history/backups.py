@@ -11,7 +11,7 @@ from tests.cluster import KINMUL
 from tests.history.record import Call, Fault, History
 from tests.history.recorder import Recorder
 
-CHANGES = ("submit", "cancel", "delete", "delete-cohort", "unshare", "lend", "take-back")
+CHANGES = ("submit", "cancel", "delete", "delete-cohort", "unshare", "lend", "take-back", "append")
 TRIES = 5
 
 

@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from typing import Any
 
 import kinmul
-from tests.history import lending, real_size, trespass
+from tests.history import growing, lending, real_size, trespass
 from tests.history.record import ENDED, Call
 from tests.history.recorder import Recorder
 from tests.history.truth import MANY_MARKERS, Matrix, Recipe, genotypes
@@ -412,8 +412,13 @@ def loaded(
     visitor = User(guest, url, admin.client.add_user(guest), recorder, TIMEOUT_S)
     common = Common(url, token, len(workers), habits or HABITS["small"], visitor)
     people = [User(name, url, tokens[name], recorder, TIMEOUT_S) for name in names]
-    with ThreadPoolExecutor(users * threads + 1) as pool:
+    own_token = admin.client.add_user(grower := f"grower-{secrets.token_hex(3)}")
+    growers = [User(grower, url, own_token, recorder, TIMEOUT_S) for _ in range(2)]
+    with ThreadPoolExecutor(users * threads + 2) as pool:
         running = [pool.submit(administer, admin, common)]
+        if habits and not habits.hoards:
+            api = f"{url.split(',')[0]}/v1"
+            running.append(pool.submit(growing.grow, *growers, visitor, api, common.stop, f"{seed}-grower"))
         for number, user in enumerate(people * threads):
             if habits:
                 running.append(pool.submit(Researcher(user, common, f"{seed}-{number}").run, pause_s))
@@ -425,7 +430,7 @@ def loaded(
             yield common
         finally:
             common.stop.set()
-    for user in (admin, visitor, *people):
+    for user in (admin, visitor, *growers, *people):
         user.client.close()
     for thread in running:
         thread.result()

@@ -9,7 +9,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from itertools import combinations
 
-from tests.history import sharing, stalls, truth
+from tests.history import growth, sharing, stalls, truth
 from tests.history.record import ENDED, RECOVERY_S, Call, History, Life
 from tests.history.stalls import NOTICE_S, STALL_S
 from tests.history.truth import Question, Recipe
@@ -235,6 +235,7 @@ def confirmed_data_stays(history: History) -> Iterator[str]:
     yield from tables_stay(history, audited)
     yield from tables_are_archived(history, audited)
     yield from cohorts_stay(history, audited)
+    yield from growth.batches_are_added_once(history)
 
 
 def the_service_moves(history: History) -> Iterator[str]:

@@ -7,11 +7,13 @@ from typing import Any
 import pytest
 
 from tests.cluster import Cluster, wait_until
-from tests.history import backups, promises, truth
+from tests.history import backups, growth, promises, truth
 from tests.history.audit import audit
 from tests.history.load import Habits, loaded
 from tests.history.record import Call, Fault, History, read
 from tests.history.recorder import Recorder
+
+BATCHES = [truth.Recipe(1, 3, 96), truth.Recipe(2, 4, 96)]
 
 
 class Forgery:
@@ -61,6 +63,11 @@ class Forgery:
         table = truth.product(truth.genotypes(a), truth.genotypes(b))
         table[-1, 0] += 1
         self.ask("read", got=truth.fingerprint(table))
+
+    def grow(self, op: str, outcome: str = "ok", got: Any = None) -> None:
+        for each, batch, samples in ("first batch", BATCHES[0], 3), ("append", BATCHES[1], 7):
+            self.add(each, {"name": "grown", "batch": batch}, got=samples)
+        self.add(op, {"name": "grown", "batch": BATCHES[1]}, outcome, got)
 
     def stall(self, down: dict[str, str]) -> None:
         self.events.append(Fault("freeze", down, self.accepted - 1, self.after + 200))
@@ -183,6 +190,10 @@ DOCTORED: dict[Callable, dict[str, Callable[[Forgery], Any]]] = {
         "cancelled job went on": lambda it: (it.ask("cancel"), it.report(state="running")),
         "stripes were committed": lambda it: it.report(stripes_done=0),
         "deleted cohort was used": lambda it: it.use_after("delete-cohort", it.user),
+        "added twice": lambda it: it.grow("append", got=11),
+        "WRONG for 2 to 2": lambda it: it.grow("grown table", got=growth.table_of(BATCHES[:1])),
+        "has grown was lost": lambda it: it.grow("grown table", "not-found"),
+        "grown did not read back": lambda it: it.grow("append", got=7),
         "stood still": Forgery.stand_still,
         "nothing was wrong": lambda it: it.ask("status", "unavailable", at=it.accepted),
         "no fault excuses": lambda it: it.ask("status", "unauthorized"),
