@@ -19,6 +19,7 @@ from tests.backup.test_backup import run as operate
 from tests.client.support import run
 from tests.cluster import running, wait_until
 from tests.genotypes.writers import study, write
+from tests.growing.model import Users
 from tests.matrices import cohort, product
 
 WIDE = 70_001  # markers, of which a chunk has 64 samples
@@ -279,3 +280,9 @@ def test_a_run_that_is_overtaken_by_its_twin_gets_the_same_version(client, monke
     base = client.upload(np.zeros((5, 40), np.int8))
     monkeypatch.setattr(Uploader, "_send_all", after_the_twin)
     assert client.append(base, batch, key="twice").id == twins[0].id
+
+
+@pytest.mark.filterwarnings("ignore:.*batch")
+@pytest.mark.parametrize("seed", range(2))
+def test_readers_quota_and_store_follow_the_model_whatever_arrives_late(cluster, seed):
+    Users(cluster, seed).play(100)
