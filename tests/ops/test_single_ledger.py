@@ -88,6 +88,10 @@ def test_an_operators_own_server_that_does_not_sync_is_named(ledgers: Ledgers) -
     dsn = connect.dsn(ledgers.config) + " options='-c synchronous_commit=off'"
     own = msgspec.structs.replace(ledgers.config, nodes=(), external=External(ledger_dsn=dsn))
     assert any("synchronous_commit = off" in problem for problem in durability.problems(own))
+    with psycopg.connect(connect.dsn(ledgers.config), user=connect.SUPERUSER, autocommit=True) as connection:
+        connection.execute("CREATE TEMP VIEW pg_settings AS SELECT name, 'off' AS reset_val FROM pg_settings")
+        said = " ".join(durability._of_settings(connection))
+    assert "fsync = off" in said and "full_page_writes = off" in said
 
 
 @pytest.mark.skipif(disks.filesystem(Path("/dev/shm")).kind != "tmpfs", reason="needs a tmpfs at /dev/shm")

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import json
 import os
 import signal
 from collections import Counter
@@ -143,3 +144,10 @@ async def test_a_rotted_copy_is_passed_over(stores: Stores, store: Store) -> Non
     objects = await fill(store, "rot", 10)
     assert sum([stores.rot("store-0", data) for data in objects.values()])
     assert await unreadable(Store(stores.config, deadline_s=PROMPT_S), objects) == []
+
+
+def test_ceph_checks_all_copies_every_week_and_mends_them(stores: Stores) -> None:
+    settings = json.loads(stores.ceph("store-0", "daemon", "run/osd.socket", "config", "show"))
+    assert float(settings["osd_deep_scrub_interval"]) == 7 * 24 * 3600
+    assert settings["osd_scrub_auto_repair"] == "true"
+    assert "scrub" not in json.loads(stores.ceph("store-0", "osd", "dump", "--format=json"))["flags"]
