@@ -181,6 +181,7 @@ async def work(desk: Desk, ledger: Ledger) -> None:
     [table] = await ledger.archive.backlog({})
     assert await ledger.archive.depending_on(BUSIEST, cohort.id) == [done]
     assert await ledger.archive.needed([done, job_id(0), "unknown"]) == {done}
+    await ledger.archive.on_holders(done)
     await ledger.archive.size_bytes()
     await ledger.archive.longest_wait_s()
     now = (await ledger.figures.condition()).settled_at
@@ -210,6 +211,7 @@ async def work(desk: Desk, ledger: Ledger) -> None:
     await ledger.sharing.unshare(BUSIEST, job_id(0), f"{BUSIEST}:new")
     await ledger.sharing.remove_member(BUSIEST, f"{BUSIEST}:new", "newcomer")
     await ledger.sharing.delete_group(BUSIEST, f"{BUSIEST}:new")
+    await ledger.users.holders(100)
     await ledger.users.issue_key()
     await ledger.users.hash_beginning("0" * 16)
     await ledger.users.set_token("newcomer", None, "key")
