@@ -476,3 +476,6 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1128 | [A tile keeps its room after a takeover, and a first matrix is not accepted without the store](N1128-a-takeover-and-a-first-matrix-wait.md) | a reviewing model |
 | N1129 | [PC-Relate is refused for the quota only after all its other jobs](N1129-pc-relate-is-refused-late.md) | a reviewing model |
 | N1137 | [Four tests of stalls and of spoilt chunks had been weakened](N1137-tests-of-stalls-were-weakened.md) | a reviewing model |
+| N1082 | [The audit log of a name omits the versions that have been collected](N1082-the-log-of-a-name-omits-collected-versions.md) | a reviewing model |
+| N1083 | [A view that is made while its parent is being named is deleted with its grandparent](N1083-a-view-that-is-made-while-its-parent-is-named.md) | a reviewing model |
+| N1084 | [Deleted genotypes can stay for good in a kept SeaweedFS folder, or in another cluster's bucket](N1084-deleted-genotypes-can-stay-for-good.md) | a reviewing model |
