@@ -138,7 +138,8 @@ def strike(cluster: Cluster, recorder: Recorder, absent: Node, rounds: Sequence[
                 others = [node for role in each.others for node in cluster.role(role)]
                 with struck(recorder, "kill", others) if others else contextlib.nullcontext():
                     bounce(recorder, each.kind, victims[: each.workers])
-                cluster.wait_for_state("live", *workers)  # by now a new coordinator has collected garbage
+                if "ledger" not in each.others:  # that is not used until the store has shown it to be current
+                    cluster.wait_for_state("live", *workers)  # by now a new coordinator has collected garbage
             if each.again:
                 wait_until(lambda jobs=jobs: hoarder.sees_a_repair(jobs), "a repair")
                 bounce(recorder, each.kind, victims[: each.workers])

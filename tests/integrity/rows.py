@@ -19,6 +19,11 @@ class Rows:
     compared: str | None = None
     lacking: str | None = None
     gaps: dict[str, tuple[int, int]] = field(default_factory=dict)
+    bystanders: tuple[str, ...] = ()
+    former_bystanders: tuple[str, ...] = ()
+    appointed: int = -1
+    consulted: str | None = None
+    uncrashed: bool = False
 
     @property
     def last_mark(self) -> int:
@@ -39,6 +44,10 @@ class Rows:
             "compared": self.compared == self.run,
             "changed": self.unmarked_from is not None or self.confirmed > self.stored,
             "is_copy": False,
+            "bystanders": self.bystanders,
+            "former_bystanders": self.former_bystanders,
+            "bystanders_are_new": self.appointed >= self.stored,
+            "consulted": self.consulted == self.run,
         }
         return [{name: getattr(self, name) for name in columns.split()} | derived]
 
@@ -93,6 +102,20 @@ class Rows:
             self.unverified_from = min(
                 gap[0], gap[0] if self.unverified_from is None else self.unverified_from
             )
+
+    def _appoint(self, names):
+        if not self.bystanders or (self.consulted == self.run and self.stored > self.appointed):
+            self.bystanders, self.former_bystanders = tuple(names), self.bystanders
+            self.appointed, self.consulted = self.issued, self.run
+        self._uncrashed()
+
+    def _consulted(self, heard):
+        if self.consulted not in (None, self.run) and (heard or self.uncrashed):
+            self.consulted, self.bystanders = self.run, () if self.uncrashed else self.bystanders
+        self._uncrashed()
+
+    def _uncrashed(self):
+        self.uncrashed |= self.consulted == self.run
 
     def _stored(self, number, held):
         if self.stored < number and self.stored in (0, *held):

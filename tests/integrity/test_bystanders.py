@@ -1,4 +1,4 @@
-"""Workers witness what the store cannot, where the ledger and the coordinators share a disk."""
+"""Workers witness what the store cannot. `test_every_order.py` tries the rules, and this the real parts."""
 
 import contextlib
 from types import SimpleNamespace
@@ -7,80 +7,143 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from kinmul.errors import Unavailable
-from kinmul.integrity import pool_witness
+from kinmul.integrity import marks, pool_witness
 from kinmul.integrity.bystanders import Bystander, Caller
 from kinmul.integrity.witness import Witness
 from kinmul.net import http
-from tests.cluster import local_configuration
 from tests.ledger.conftest import desk, server  # noqa: F401 (fixtures)
 
 
+@pytest.fixture
+def store():
+    held = []
+    return Mock(
+        cluster_id="c",
+        keys=AsyncMock(return_value=held),
+        put=AsyncMock(side_effect=lambda key, _: held.append(key)),
+    )
+
+
+def pool_of(*hosts, port=0):
+    workers = {
+        f"w{index}": SimpleNamespace(name=f"w{index}", host=host, machine=host, port=port, protocol=19)
+        for index, host in enumerate(hosts)
+    }
+    return SimpleNamespace(running_workers=lambda: workers, answering_workers=lambda: workers)
+
+
 @contextlib.asynccontextmanager
-async def coordinator_beside(desk, routes):  # noqa: F811
+async def coordinator_beside(desk, store, routes):  # noqa: F811
     """One that has just started and remembers nothing, and one worker with these routes."""
     config, ledger = desk.server.config, desk.open().marks
     worker = http.HttpServer(config.secrets.pool_key, None, routes)
     port, caller = await worker.start("127.0.0.1", 0), Caller(config)
-    ledger.workers = AsyncMock(
-        return_value=[SimpleNamespace(name="w", actor="w/1", host="127.0.0.1", port=port)]
-    )
+    pool = pool_witness.PoolWitness(config, "127.0.0.1", ledger, caller, pool_of("127.0.0.1", port=port))
     try:
-        yield Witness(ledger, Mock(), pool=pool_witness.PoolWitness(ledger, caller, "127.0.0.1"))
+        yield Witness(ledger, store, pool=pool)
     finally:
         await caller.close()
         await worker.close()
 
 
 @pytest.fixture(autouse=True)
-async def store_is_away(desk, monkeypatch):  # noqa: F811
+def changes_do_not_wait_for_the_store(monkeypatch):
     monkeypatch.setattr("kinmul.integrity.witness.AWAY_AFTER_S", 0)
     monkeypatch.setattr("kinmul.integrity.bystanders.ANSWER_S", 60)
-    await desk.ledger.marks.agreed(await desk.ledger.marks.position())
+
+
+async def confirm_without_a_mark(desk, store, folder):  # noqa: F811
+    async with coordinator_beside(
+        desk, store, (worker := Bystander(desk.server.config, folder)).routes()
+    ) as first:
+        await first.round()
+        await first.witnessed()
+        await worker.saving
+
+
+def crash(desk):  # noqa: F811
+    desk.server.sql("UPDATE marks SET compared = NULL, consulted = 'an earlier run'; TRUNCATE uncrashed")
 
 
 @pytest.mark.parametrize("disk", ["its own", "old", "old, and used since"])
-async def test_a_restarted_worker_knows_whether_the_ledger_lacks_a_change(desk, tmp_path, disk):  # noqa: F811
-    async with coordinator_beside(
-        desk, (first := Bystander(desk.server.config, tmp_path)).routes()
-    ) as witness:
-        await witness.witnessed()
-        await first.saving
+async def test_a_restarted_worker_knows_whether_the_ledger_lacks_a_change(desk, store, tmp_path, disk):  # noqa: F811
+    await confirm_without_a_mark(desk, store, tmp_path)
+    crash(desk)
     if disk != "its own":
-        desk.server.sql(
-            "UPDATE marks SET issued = 0, confirmed = 0, unmarked_from = NULL; DELETE FROM mark_gaps"
-        )
+        desk.server.sql("UPDATE marks SET issued = stored, confirmed = 0, unmarked_from = NULL")
+        desk.server.sql("DELETE FROM mark_gaps")
     if disk == "old, and used since":
         await desk.ledger.marks.issue(await desk.ledger.marks.position())
-    async with coordinator_beside(desk, Bystander(desk.server.config, tmp_path).routes()) as witness:
-        desk.server.sql("UPDATE marks SET compared = NULL")
-        await witness.ask_workers()
-        await witness._ledger._vouch()
+    async with coordinator_beside(desk, store, Bystander(desk.server.config, tmp_path).routes()) as witness:
+        await witness.round()
     at = await desk.open().marks.position()
     assert at.went_back != at.compared == (disk == "its own")
 
 
-async def test_a_worker_that_remembers_nothing_does_not_vouch(desk, tmp_path):  # noqa: F811
-    desk.server.sql("UPDATE marks SET compared = NULL")
-    async with coordinator_beside(desk, Bystander(desk.server.config, tmp_path).routes()) as witness:
-        await witness.ask_workers()
-        await witness._ledger._vouch()
-    assert not (await desk.open().marks.position()).compared
+async def test_after_a_crash_the_ledger_waits_for_its_workers_or_the_operator(desk, store, tmp_path):  # noqa: F811
+    await confirm_without_a_mark(desk, store, tmp_path)
+    crash(desk)
+    async with coordinator_beside(desk, store, {}) as witness:
+        with pytest.raises(marks.Unwitnessed, match="w0"):
+            await witness.round()
+        assert not (await desk.open().marks.position()).compared
+        assert "w0" in await marks.accept_loss(desk.open().marks, store, prepare := AsyncMock())
+        assert prepare.await_args.args[0].of_ledger
+        await witness.round()
+    assert (await desk.open().marks.position()).compared
 
 
-async def test_a_stranger_at_a_workers_port_neither_witnesses_nor_raises_an_alarm(desk):  # noqa: F811
+async def test_after_a_clean_stop_it_needs_no_worker(desk, store, tmp_path):  # noqa: F811
+    await confirm_without_a_mark(desk, store, tmp_path)
+    desk.server.stop()
+    desk.server.start()
+    async with coordinator_beside(desk, store, {}) as witness:
+        await witness.round()
+    assert (await desk.open().marks.position()).compared
+
+
+async def test_a_stranger_at_a_workers_port_neither_witnesses_nor_raises_an_alarm(desk, store):  # noqa: F811
     async def boast(_):
         return http.Reply(200, b"999999999999999999 0")
 
-    async with coordinator_beside(desk, {("POST", "/marks/{ledger}/{number}"): boast}) as witness:
-        await witness.ask_workers()
-        with pytest.raises(Unavailable, match="neither the store nor a worker"):
-            await witness.witnessed(is_job=True)
-        await witness.witnessed()
+    routes = {("POST", "/marks/{ledger}/{number}"): boast}
+    async with coordinator_beside(desk, store, routes) as witness:
+        await witness.round()
+        for is_job in True, False:
+            with pytest.raises(Unavailable, match="neither the store nor enough workers"):
+                await witness.witnessed(is_job=is_job)
+    crash(desk)
+    async with coordinator_beside(desk, store, routes) as witness:
+        with pytest.raises(marks.Unwitnessed):
+            await witness.round()
     assert not (await desk.ledger.marks.position()).went_back
 
 
-@pytest.mark.parametrize("ledgers", [1, 3])
-def test_a_replicated_ledger_needs_no_workers(ledgers):
-    assert pool_witness.is_needed(local_configuration({"ledger": ledgers, "coordinator": 2})) == (
-        ledgers == 1
+def pool_witness_of(workers, store_host="own", caller=None):
+    config = SimpleNamespace(nodes_of=lambda _: (), store_urls=[f"http://{store_host}:1"])
+    return pool_witness.PoolWitness(config, "own", AsyncMock(), caller, workers)
+
+
+@pytest.mark.parametrize(
+    ("hosts", "store_host", "chosen"),
+    [
+        ("own own", "own", "w0 w1"),
+        ("own own", "s3", ""),
+        ("own a", "own", "w1"),
+        ("a a a a a b b c", "s3", "w0 w1 w5 w6 w7"),
+    ],
+)
+async def test_they_are_chosen_off_the_ledgers_machine_and_apart(hosts, store_host, chosen):
+    pool = pool_witness_of(pool_of(*hosts.split()), store_host)
+    await pool.review(Mock(bystanders=[]))
+    assert [name for call in pool._ledger.appoint.await_args_list for name in call.args[1]] == chosen.split()
+
+
+async def test_a_frozen_worker_is_not_called_while_enough_others_answer():
+    workers, caller = pool_of("a", "b", "c"), Mock(exchange=AsyncMock(return_value=0))
+    workers.answering_workers = pool_of("a", "b").answering_workers
+    at = Mock(
+        bystanders=["w0", "w1", "w2"], former_bystanders=[], bystanders_are_new=False, has_leapt_over=bool
     )
+    assert await pool_witness_of(workers, caller=caller).tell(at, insist=True)
+    assert sorted(call.args[0].name for call in caller.exchange.await_args_list) == ["w0", "w1"]

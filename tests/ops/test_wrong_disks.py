@@ -58,6 +58,11 @@ def status(api: Caller) -> int:
     return wait_until(answered, "an answer", despite=(httpx.TransportError,))
 
 
+def remembered_by_workers(cluster: Cluster) -> int:
+    files = cluster.dir.glob(f"worker-*/worker-*/{memory.FILE}")
+    return max((number for file in files for number in memory.read_numbers(file).values()), default=0)
+
+
 def accept_loss(cluster: Cluster) -> str:
     argv = [*KINMUL, "accept-loss", "--config", cluster.dir / "cluster.toml"]
     return subprocess.run(argv, capture_output=True, text=True, check=True).stderr
@@ -170,6 +175,32 @@ def test_workers_miss_a_job_that_went_back_with_the_ledger_and_all_coordinators(
     assert np.array_equal(cluster.connect().job(job).result(120)[:], product(A, A))
 
 
+def test_a_ledger_that_has_crashed_waits_for_the_workers_that_may_know_more(cluster: Cluster, tmp_path: Path):
+    ledger, store, leaver = cluster["ledger-0"], cluster["store-0"], Caller.new_user(cluster)
+    store.kill()
+    disk = copy_disk(ledger, tmp_path / "disk")
+    before = remembered_by_workers(cluster)
+    Caller(cluster).ask("DELETE", f"/users/{leaver.name}/token")
+    wait_until(lambda: remembered_by_workers(cluster) > before, "a worker's file")
+    for node in *cluster.role("coordinator"), *cluster.workers:
+        node.kill()
+    for node in cluster.role("coordinator"):
+        for file in node.dir / memory.FILE, *cluster.dir.glob(f".{node.name}.*.{memory.FILE}"):
+            file.unlink()
+    swap_disk(ledger, disk)
+    for node in ledger, store, *cluster.role("coordinator"):
+        node.restart()
+    refusal(leaver, "more than half of these workers")
+    for node in cluster.workers:
+        node.restart()
+    refusal(leaver, "the ledger has gone back")
+
+    swap_disk(ledger, disk)
+    ledger.restart()
+    assert status(leaver) == 401
+    cluster.await_healthy()
+
+
 def test_an_old_store_does_not_start_until_its_loss_is_accepted(cluster: Cluster, tmp_path: Path):
     store, client = cluster["store-0"], cluster.connect()
     kept, disk = client.upload(A), copy_disk(store, tmp_path / "disk")
@@ -182,6 +213,13 @@ def test_an_old_store_does_not_start_until_its_loss_is_accepted(cluster: Cluster
     assert lost.id in accept_loss(cluster)
     store.restart()
     assert np.array_equal(client.submit(kept, reuse=False).result(120, archived=True)[:], product(A, A))
+
+
+def test_up_starts_after_a_crash_without_the_workers_that_it_had(cluster: Cluster):
+    user = Caller.new_user(cluster)
+    cluster.kill()
+    cluster.start("--workers=2", "--worker-nodes=1")  # which gives them other names
+    assert status(user) == 200
 
 
 def test_up_on_a_new_ledger_says_so_and_serves_once_the_loss_is_accepted(cluster: Cluster):

@@ -26,11 +26,13 @@ from kinmul.errors import Refused, Unavailable
 from kinmul.gateway import read_times
 from kinmul.gateway.packing import OwnGateway
 from kinmul.gateway.reading import Reader
-from kinmul.integrity import bystanders, marks, pool_witness
+from kinmul.integrity import bystanders, marks
 from kinmul.integrity.memory import Memory
 from kinmul.integrity.number_file import FILE
+from kinmul.integrity.pool_witness import PoolWitness
 from kinmul.integrity.witness import Witness
 from kinmul.ledger import Ledger
+from kinmul.ledger.connect import is_replicated
 from kinmul.ledger.replicas import heartbeats
 from kinmul.net.listener import Listener
 from kinmul.net.tls import api_context
@@ -66,9 +68,9 @@ async def serve(config: Config, node: Node, node_start: str, folder: Path, direc
     runner = Runner(config, node.name, ledger, store, engine, OwnGateway(folder))
     witnesses = [each.name for each in config.nodes_of("coordinator")]
     memory = Memory(ledger.marks, directory, history.outside(config, node, directory, FILE))
-    pool = pool_witness.PoolWitness(ledger.marks, bystanders.Caller(config), node.host)
+    pool = PoolWitness(config, node.host, ledger.marks, bystanders.Caller(config), runner)
     witness = Witness(
-        ledger.marks, store, memory, node.name, witnesses, pool if pool_witness.is_needed(config) else None
+        ledger.marks, store, memory, node.name, witnesses, None if is_replicated(config) else pool
     )
     pulse = Pulse(config, node.name)
     gateways = Gateways(config, node, node_start, ledger.segments, lambda name: name in pulse.silent_s)
@@ -97,7 +99,6 @@ async def serve(config: Config, node: Node, node_start: str, folder: Path, direc
                     tasks.create_task(runner.relieve_the_silent(pulse))
                 for task in (
                     maintenance.relay_endings,
-                    maintenance.ask_workers,
                     maintenance.claim_bucket,
                     maintenance.announce_gateway,
                     maintenance.collect,
@@ -131,13 +132,12 @@ def _http(service: Service, node: Node) -> uvicorn.Server:
 
 
 async def _open_the_ledger(service: Service) -> None:
-    """Migrates it. If it is a copy, or lacks what a worker remembers, that is on record when this returns."""
+    """Migrates it. If it is a copy, that is on record when this returns."""
     said = None
     while True:
         try:
             await service.ledger.migrate()
-            await marks.settle(service.ledger.marks, service.store, service.config)
-            return await service.witness.ask_workers()
+            return await marks.settle(service.ledger.marks, service.store, service.config)
         except Unavailable as error:
             if str(error) != said:
                 log.info("waiting: %s", said := str(error))

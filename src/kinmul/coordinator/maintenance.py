@@ -21,7 +21,6 @@ from kinmul.store.client import GivenUp, Store
 from kinmul.store.keys import prefix_of, table_tile
 
 ANNOUNCE_EVERY_S = 1.0
-ASK_WORKERS_EVERY_S = 2.0
 COLLECT_EVERY_S = 5.0
 PREFIXES_PER_PASS = 100
 PREFIXES_AT_ONCE = 4
@@ -73,11 +72,6 @@ async def report_to_witnesses(service: Service) -> float:
     with contextlib.suppress(Unavailable):  # whoever asked then waits for the store
         await service.witness.report()
     return 0
-
-
-async def ask_workers(service: Service) -> float:
-    await service.witness.ask_workers()
-    return ASK_WORKERS_EVERY_S
 
 
 async def claim_bucket(service: Service) -> float:

@@ -128,6 +128,12 @@ class Runner:
         self._require_ready()
         return self._pool.views()
 
+    def running_workers(self) -> dict[str, Member]:
+        return self._engine.members
+
+    def answering_workers(self) -> dict[str, Member]:
+        return {name: each.member for name, each in self._pool.sessions.items() if each.answering}
+
     def worker_released(self, name: str) -> None:
         self._pool.lift_ban(name)
 

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection
 from functools import partial
 from pathlib import Path
 from typing import TypeVar
@@ -11,6 +11,8 @@ from typing import TypeVar
 from kinmul.config import Config, Node
 from kinmul.errors import Unavailable
 from kinmul.integrity import marks
+from kinmul.integrity.number_file import FILE, read_numbers
+from kinmul.integrity.pool_witness import hold_against
 from kinmul.ledger.database import Database
 from kinmul.ledger.marks import Marks
 from kinmul.store.client import Store
@@ -76,6 +78,18 @@ def in_full(config: Config, found: marks.Mismatch) -> str:
     with contextlib.suppress(Unavailable):
         return asyncio.run(run(partial(marks.in_full, found=found), config))
     return str(found)
+
+
+def consult_folders(config: Config, folders: Collection[Path]) -> None:
+    """Reads what workers remember from their folders, if a ledger that has crashed waits for their word."""
+
+    async def consult(ledger: Marks, _: Store) -> None:
+        if (at := await ledger.position()).awaits_bystanders:
+            found = [(read_numbers(folder / FILE).get(at.ledger, 0), folder.name) for folder in folders]
+            await hold_against(ledger, at, {name: number for number, name in sorted(found)})
+
+    with contextlib.suppress(Unavailable):
+        asyncio.run(run(consult, config))
 
 
 def refuse_if_emptied(config: Config, node: Node, directory: Path) -> None:

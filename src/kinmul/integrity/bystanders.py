@@ -1,7 +1,7 @@
-"""Workers as witnesses, where one disk may hold the only ledger and every coordinator's folder.
+"""Workers as witnesses of a ledger that has no replicas.
 
-A change that is confirmed without a mark in the store must be known outside that disk. So some workers are
-told its number, and a coordinator that starts asks them all. See journal/workers-as-witnesses.md.
+A change that is confirmed without a mark in the store must be known outside the ledger's machine. So some
+workers are told its number, and are asked after a crash. See journal/workers-as-witnesses.md.
 
 POST /marks/LEDGER/NUMBER
     The worker remembers the number, and answers with the one that it had before, signed.

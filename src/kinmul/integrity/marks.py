@@ -7,7 +7,7 @@ that it is stored. However that is interrupted, and however late a request is, t
 - The store has the very mark that the ledger recorded. If it has not, the store went back. A later mark
   proves nothing, since a PUT that was under way may have reached the old disk.
 
-While the store can take no mark, the coordinators remember the last number, also on their own disks.
+While the store can take no mark, coordinators and some workers remember the last number, also on disk.
 No key is used twice, and only marks before the recorded one are deleted. See journal/marks.md.
 """
 
@@ -18,7 +18,7 @@ from typing import NamedTuple
 
 from kinmul.config import Config
 from kinmul.errors import Corrupt, Refused, Unavailable
-from kinmul.ledger.marks import Marks
+from kinmul.ledger.marks import Marks, awaited_workers
 from kinmul.ledger.witnessing import Position
 from kinmul.store.client import Missing, Store
 from kinmul.store.keys import MARKS
@@ -48,6 +48,10 @@ class LedgerBehind(Mismatch):
         self.at = at
 
 
+class Unwitnessed(Unavailable):
+    """The two agree, but workers that may know of later changes have not been heard."""
+
+
 class Mark(NamedTuple):
     number: int
     ledger: str
@@ -74,6 +78,8 @@ async def compare(ledger: Marks, store: Store) -> tuple[Position, list[Mark]]:
             raise LedgerBehind(now, newest)
         if lacks and now.stored == at.stored:
             raise StoreBehind(await _store_lacks(ledger, at, held))
+    if at.awaits_bystanders:
+        raise Unwitnessed(awaited_workers(at))
     return at, held
 
 
@@ -124,12 +130,8 @@ class Loss(NamedTuple):
 
     description: str
     at: Position
-    newest: int  # of the store's marks
     of_store: bool
-
-    @property
-    def of_ledger(self) -> bool:
-        return max(self.newest, self.at.recalled) > self.at.last_mark
+    of_ledger: bool
 
 
 async def accept_loss(
@@ -139,23 +141,28 @@ async def accept_loss(
 
     `prepare` runs while the service still refuses everything.
     """
-    at, store_answers = await ledger.position(), True
+    at, store_answers, is_in_doubt = await ledger.position(), True, False
     try:
         await compare(ledger, store)
         return ""
     except Mismatch as error:
         description = await in_full(ledger, store, error)
         newest = max((each.number for each in await _held(store, at)), default=0)
+    except Unwitnessed:
+        description = f"any change that only these workers remember: {', '.join(at.bystanders)}"
+        newest, is_in_doubt = 0, True
     except Unavailable:
         if not (at.lacking and at.lacking.startswith(_STORE_IS_BEHIND)):
             raise
         # The store has refused to start, and gets its mark once it has.
         description, newest, store_answers = at.lacking, 0, False
+    went_back = is_in_doubt or max(newest, at.recalled) > at.last_mark
     if prepare:
-        await prepare(Loss(description, at, newest, of_store=_STORE_IS_BEHIND in description))
-    await ledger.accept(at, newest)
+        await prepare(Loss(description, at, of_store=_STORE_IS_BEHIND in description, of_ledger=went_back))
+    await ledger.accept(at, newest, went_back=went_back)
     if store_answers:
-        await mark(ledger, store)
+        with contextlib.suppress(Unwitnessed):  # only the store's loss was accepted
+            await mark(ledger, store)
     return description
 
 

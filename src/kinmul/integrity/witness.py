@@ -1,7 +1,7 @@
 """A coordinator's comparisons, marks and notes. `ledger/witnessing.py` decides, and this does the I/O.
 
 A round compares the ledger with the store, and makes a mark. A note is a number that gets no mark, and that
-only coordinators remember. Requests that wait at the same time share both.
+only coordinators and workers remember. Requests that wait at the same time share both.
 """
 
 import asyncio
@@ -15,7 +15,7 @@ from kinmul.integrity import marks
 from kinmul.integrity.memory import Memory
 from kinmul.integrity.pool_witness import PoolWitness
 from kinmul.ledger.marks import Marks, now
-from kinmul.ledger.witnessing import CONFIRMED, Change, Note, Position, Report, Round
+from kinmul.ledger.witnessing import CONFIRMED, Change, Position, Report, Round
 from kinmul.store.client import Store
 
 COMPARE_EVERY_S = 1.0
@@ -23,6 +23,10 @@ COMPARE_EVERY_S = 1.0
 # ledger's deadline, so that a silent ledger fails the request instead.
 AWAY_AFTER_S = 6.0
 OLD_MARKS = 16  # are deleted together
+_UNWITNESSED = (
+    "this cannot be confirmed, since neither the store nor enough workers can witness it; repeat it when the "
+    "store is up and has room"
+)
 
 log = logging.getLogger(__name__)
 
@@ -37,7 +41,7 @@ class Witness:
         witnesses: Collection[str] = (),
         pool: PoolWitness | None = None,
     ) -> None:
-        """With a `pool`, the coordinators' word is not enough for a note: a worker must know of it too."""
+        """With a `pool`, the coordinators' word is not enough for a note: workers must know of it too."""
         self._pool = pool
         self._ledger, self._store, self._memory = ledger, store, memory
         self._name, self._others = name, {*witnesses} - {name}
@@ -93,10 +97,6 @@ class Witness:
             with contextlib.suppress(Unavailable):
                 await self._apply_recorded_mismatch()
 
-    async def ask_workers(self) -> None:
-        if self._pool:
-            await self._pool.ask()
-
     async def listen(self) -> None:
         """Hears the other witnesses, until the connection to the ledger is lost."""
         async for report in self._ledger.reports():
@@ -124,13 +124,12 @@ class Witness:
         await self._apply_recorded_mismatch()
         at, held = await marks.approve(self._ledger, self._store)
         self._state.compared("")
-        if this.owed or at.changed:
+        has_new_bystanders = self._pool and await self._pool.review(at)
+        if this.owed or at.changed or has_new_bystanders:
             this.written = await marks.write(self._ledger, self._store, at)
-            if this.written and self._pool and any(not change.note for change in this.changes):
-                self._pool.tell_soon()
-            if not this.written:  # a full store must let users delete, even if no worker is up
+            if not this.written:  # the store is full
                 if self._pool and this.changes:
-                    await self._pool.tell(await self._ledger.position())
+                    await self._tell_workers(await self._ledger.position(), insist=True)
                 await self._synced()
         old = [each.key for each in held if each.number < at.stored]
         if len(old) >= OLD_MARKS and (self.deleting is None or self.deleting.done()):
@@ -144,7 +143,11 @@ class Witness:
             log.info("old marks are left for a later round: %s", error)
 
     async def _apply_recorded_mismatch(self) -> None:
-        at = await self._ledger.position()
+        if (at := await self._ledger.position()).awaits_bystanders:
+            await self._ledger.consulted(at)
+            if self._pool and (at := await self._ledger.position()).awaits_bystanders:
+                await self._pool.consult(at)
+                at = await self._ledger.position()
         self._state.found_on_record(marks.recalled(at) or at.lacking or "")
         self._act()
 
@@ -157,26 +160,19 @@ class Witness:
             try:
                 at = await self._ledger.note(self._name if self._others else "", early=note.is_early)
                 # The disk syncs meanwhile.
-                _, told = await asyncio.gather(
-                    self._ledger.confirmed(at, at.issued), self._tell_a_worker(note, at)
+                await asyncio.gather(
+                    self._ledger.confirmed(at, at.issued), self._tell_workers(at, insist=not note.is_early)
                 )
-                self._state.note_ended(told, at, is_synced=await self._synced())
+                self._state.note_ended(note, at, is_synced=await self._synced())
             except Exception as error:
                 if not isinstance(error, Unavailable):
                     log.exception("a change could not be noted")
                 self._state.note_failed(note, str(error) or repr(error))
             self._act()
 
-    async def _tell_a_worker(self, note: Note, at: Position) -> Note:
-        """Returns what may be confirmed. Without a worker that is no job, but access can be withdrawn."""
-        if not self._pool or await self._pool.tell(at):
-            return note
-        self._state.note_failed(
-            note._replace(changes=[each for each in note.changes if each.is_job]),
-            "the job cannot be confirmed, since neither the store nor a worker can witness it; "
-            "submit it again when either is up",
-        )
-        return note._replace(changes=[each for each in note.changes if not each.is_job])
+    async def _tell_workers(self, at: Position, *, insist: bool) -> None:
+        if self._pool and not await self._pool.tell(at, insist=insist):
+            raise Unavailable(_UNWITNESSED)
 
     async def _synced(self) -> bool:
         return self._memory is not None and await self._memory.saved()

@@ -18,13 +18,18 @@ from kinmul.protocol.members import Member
 
 COMPARISON_S = 3.0  # that a call waits for one, within its own deadline
 # A ledger that has restarted is used without the store once that has been silent for so long, but only on the
-# word of workers, or of a coordinator that has outlived the restart. Another's folder may have gone back too.
+# word of a coordinator that has outlived the restart. Another's folder may have gone back too.
 AWAY_S = 6.0
 EPOCHS_LOST = 1000  # more than any job can have used up in the part of its history that was lost
 _STARTED_ANEW = "the ledger has just started anew"
+_AWAITS_THE_STORE = (
+    "the ledger has started anew, and is not used until the store has shown that it lacks nothing; see "
+    "whether the store is up"
+)
 
 # A ledger can go back only if its server starts anew, another takes over, or its tables are loaded anew.
 _RUN = "extract(epoch FROM pg_postmaster_start_time()) || ' ' || 'marks'::regclass::oid"
+_DATABASE = "(SELECT system_identifier || ' ' || 'marks'::regclass::oid FROM pg_control_system())"
 IS_COMPARED = f"compared IS NOT DISTINCT FROM {_RUN}"
 
 
@@ -39,13 +44,18 @@ _GAPS = "(SELECT low, high FROM mark_gaps ORDER BY high DESC LIMIT 16) AS gaps"
 _UNMARKED_FROM = "(to_jsonb(marks) ->> 'unmarked_from')::bigint"
 _LAST_CONFIRMED = "coalesce((to_jsonb(marks) ->> 'confirmed')::bigint, 0)"
 _IS_COPY = "to_jsonb(marks) ->> 'new_home' IS NOT NULL"
+_BYSTANDERS = f"""coalesce(to_jsonb(marks) -> 'bystanders', '[]') AS bystanders,
+    coalesce(to_jsonb(marks) -> 'former_bystanders', '[]') AS former_bystanders,
+    coalesce((to_jsonb(marks) ->> 'appointed')::bigint >= stored, false) AS bystanders_are_new,
+    to_jsonb(marks) ->> 'consulted' IS NOT DISTINCT FROM {_RUN} AS consulted"""
 _LAST_MARK = f"least(unverified_from, {_UNMARKED_FROM}, issued)"
 
 _READ = f"""
 SELECT {LEDGER_NAME} AS ledger, {_RUN} AS run, issued, stored, recalled, {IS_COMPARED} AS compared, lacking,
     unverified_from, {_LAST_MARK} AS last_mark, ARRAY(SELECT ARRAY[low, high] FROM {_GAPS}) AS gaps,
     coalesce((SELECT {_microseconds("at")} FROM audit ORDER BY id DESC LIMIT 1) > stored, false)
-        OR {_UNMARKED_FROM} IS NOT NULL OR {_LAST_CONFIRMED} > stored AS changed, {_IS_COPY} AS is_copy
+        OR {_UNMARKED_FROM} IS NOT NULL OR {_LAST_CONFIRMED} > stored AS changed, {_IS_COPY} AS is_copy,
+    {_BYSTANDERS}
 FROM marks WHERE only_row
 """
 _ADMITS = f"""
@@ -104,6 +114,24 @@ UPDATE marks SET recalled = greatest(recalled, %(number)s), compared = NULL,
 FROM {_GAPS} WHERE {_SAME_RUN} AND low < %(number)s AND %(number)s < high
 """
 
+_UNCRASHED = f"""
+INSERT INTO uncrashed SELECT {_DATABASE} FROM marks WHERE only_row AND consulted = {_RUN}
+ON CONFLICT DO NOTHING
+"""
+# One change at a time, since only one earlier group is remembered.
+_APPOINT = f"""
+UPDATE marks SET bystanders = %(names)s::text[], former_bystanders = bystanders, appointed = issued,
+    consulted = %(run)s
+WHERE {_SAME_RUN} AND (bystanders = '{{}}' OR consulted = %(run)s AND stored > appointed);
+{_UNCRASHED}"""
+# A disk that was stopped cleanly has all the changes of its run. Its bystanders are dismissed, so that a
+# later run confirms nothing before it has stored a mark, by which this disk would be known as old.
+_WAS_STOPPED = f"EXISTS (SELECT FROM uncrashed WHERE database = {_DATABASE})"
+_CONSULTED = f"""
+UPDATE marks SET consulted = %(run)s, bystanders = CASE WHEN {_WAS_STOPPED} THEN '{{}}' ELSE bystanders END
+WHERE {_SAME_RUN} AND consulted <> %(run)s AND (%(heard)s OR {_WAS_STOPPED});
+{_UNCRASHED}"""
+
 _STORED = f"""
 UPDATE marks SET stored = %(number)s
 WHERE {_SAME_RUN} AND stored < %(number)s AND (stored = 0 OR stored = ANY (%(held)s::bigint[]));
@@ -145,6 +173,10 @@ UPDATE marks SET home = CASE WHEN copy THEN home ELSE here END, new_home = CASE 
 FROM judged WHERE only_row
 """
 
+_ACCEPT_MOVE = """
+UPDATE marks SET home = coalesce(new_home, home), new_home = NULL, bystanders = '{}' WHERE only_row
+"""
+
 NOTE_LOSS = "INSERT INTO accepted_losses VALUES (clock_timestamp()) ON CONFLICT DO NOTHING"
 
 # Uploads that were completed in the lost time get their whole period for being run again.
@@ -152,13 +184,20 @@ NOTE_LOSS = "INSERT INTO accepted_losses VALUES (clock_timestamp()) ON CONFLICT 
 _ACCEPT = f"""
 UPDATE marks SET stored = 0, lacking = NULL WHERE only_row;
 UPDATE marks SET issued = greatest({_NEXT}, %(newest)s, recalled), unverified_from = NULL,
-    unmarked_from = NULL
+    unmarked_from = NULL, bystanders = '{{}}'
 WHERE only_row AND %(went_back)s;
 DELETE FROM mark_gaps WHERE %(went_back)s;
 {NOTE_LOSS};
 UPDATE cohorts SET touched_at = clock_timestamp() WHERE state = 'staging';
 UPDATE jobs SET epoch = epoch + {EPOCHS_LOST}, lease_until = NULL WHERE active AND %(went_back)s
 """
+
+
+def awaited_workers(at: Position) -> str:
+    return (
+        "the ledger has started anew after a crash, and is not used until more than half of these workers "
+        f"have shown a coordinator that it lacks nothing: {', '.join(at.bystanders)}. Start them"
+    )
 
 
 def now() -> float:
@@ -171,7 +210,7 @@ class Marks:
     def __init__(self, database: Database, *, may_vouch: bool = True) -> None:
         self._database, self._may_vouch = database, may_vouch
         self.state = MarkState()
-        self.run_known_to_workers = ""  # the run of the ledger in which they have missed nothing
+        self._why_unused = _AWAITS_THE_STORE
         self.on_seen: Callable[[], None] = lambda: None
         self.wanted = asyncio.Event()  # somebody waits for a comparison
 
@@ -189,10 +228,7 @@ class Marks:
             if now() > deadline - COMPARISON_S / 2 and self.store_silent_s() >= AWAY_S:
                 await self._vouch()
             if now() > deadline:
-                raise Unavailable(
-                    "the ledger has started anew, and is not used until the store has shown that it lacks "
-                    "nothing; see whether the store is up"
-                )
+                raise Unavailable(self._why_unused)
             self.wanted.set()
             await asyncio.sleep(0.05)
         if self.refusal:
@@ -211,8 +247,17 @@ class Marks:
             elif number > at.issued:
                 await self._one(_RECALL, {"run": at.run, "number": number})
 
-    async def workers(self) -> list[Member]:
-        return await self._database.read(Member, "SELECT * FROM members ORDER BY name")
+    async def workers(self, names: Collection[str]) -> list[Member]:
+        sql = "SELECT * FROM members WHERE name = ANY (%(names)s::text[])"
+        return await self._database.read(Member, sql, {"names": list(names)})
+
+    async def appoint(self, at: Position, names: list[str]) -> None:
+        """Makes these workers the bystanders, unless the present ones still wait for their first mark."""
+        await self._database.run(_APPOINT, {"run": at.run, "names": names})
+
+    async def consulted(self, at: Position, *, were_heard: bool = False) -> None:
+        """Ends the wait for the bystanders if they `were_heard`, or can know of nothing that it lacks."""
+        await self._database.run(_CONSULTED, {"run": at.run, "heard": were_heard or self._has_outlived(at)})
 
     async def has_a_home(self) -> bool:
         return bool(await self._database.run("SELECT 1 FROM marks WHERE only_row AND home IS NOT NULL"))
@@ -277,13 +322,11 @@ class Marks:
         return bool(await self._database.run("SELECT 1 FROM accepted_losses LIMIT 1"))
 
     async def accept_move(self) -> None:
-        await self._database.run(
-            "UPDATE marks SET home = coalesce(new_home, home), new_home = NULL WHERE only_row"
-        )
+        await self._database.run(_ACCEPT_MOVE)
 
-    async def accept(self, at: Position, newest: int) -> None:
+    async def accept(self, at: Position, newest: int, *, went_back: bool) -> None:
         """From now on, the ledger goes with a store whose marks end at `newest`."""
-        values = {"newest": newest, "went_back": max(newest, at.recalled) > at.last_mark}
+        values = {"newest": newest, "went_back": went_back}
         try:
             await self._database.run(_ACCEPT, values)
         except UndefinedColumn:
@@ -292,9 +335,14 @@ class Marks:
     async def _vouch(self) -> None:
         """Lets the ledger be used without the store. It is compared as soon as that answers."""
         at = await self.position()
-        has_outlived = self._may_vouch and at.ledger in self.state.used
-        if (has_outlived or at.run == self.run_known_to_workers) and not self.state.knows_a_later_ledger(at):
+        if self._has_outlived(at):
+            if at.awaits_bystanders:
+                await self.consulted(at)
             await self._database.run(_VOUCH, {"run": at.run})
+
+    def _has_outlived(self, at: Position) -> bool:
+        """Whether this process has seen every number that the ledger had issued before it restarted."""
+        return self._may_vouch and at.ledger in self.state.used and not self.state.knows_a_later_ledger(at)
 
     async def _issue(self, sql: str, values: dict[str, object]) -> Position:
         if (at := await self._read(sql, values)).went_back:
@@ -310,7 +358,8 @@ class Marks:
             raise NoTables from None
         if not found:
             raise Unavailable(_STARTED_ANEW)
-        if not (lost := self.state.read(at := found[0], before)):
+        self._why_unused = awaited_workers(at) if (at := found[0]).awaits_bystanders else _AWAITS_THE_STORE
+        if not (lost := self.state.read(at, before)):
             self.on_seen()
             return at
         if lost.in_a_gap:

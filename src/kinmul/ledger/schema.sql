@@ -566,6 +566,10 @@ CREATE TABLE marks (
     unmarked_from bigint,
     home text[],
     new_home text[],
+    bystanders text[] DEFAULT '{}'::text[] NOT NULL,
+    appointed bigint DEFAULT '-1'::integer NOT NULL,
+    former_bystanders text[] DEFAULT '{}'::text[] NOT NULL,
+    consulted text,
     CONSTRAINT marks_only_row_check CHECK (only_row)
 )
 WITH (fillfactor='10');
@@ -744,6 +748,10 @@ CREATE TABLE unarchived_segments (
 )
 WITH (autovacuum_vacuum_scale_factor='0', autovacuum_vacuum_threshold='10000');
 
+CREATE UNLOGGED TABLE uncrashed (
+    database text NOT NULL
+);
+
 CREATE TABLE upload_chunks (
     upload_id text NOT NULL,
     chunk integer NOT NULL,
@@ -873,6 +881,9 @@ ALTER TABLE ONLY turns
 
 ALTER TABLE ONLY unarchived_segments
     ADD CONSTRAINT unarchived_tiles_pkey PRIMARY KEY (job_id, tile);
+
+ALTER TABLE ONLY uncrashed
+    ADD CONSTRAINT uncrashed_pkey PRIMARY KEY (database);
 
 ALTER TABLE ONLY upload_chunks
     ADD CONSTRAINT upload_chunks_pkey PRIMARY KEY (upload_id, chunk);

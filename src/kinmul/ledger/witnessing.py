@@ -29,6 +29,14 @@ class Position(msgspec.Struct, frozen=True):
     lacking: str | None
     changed: bool  # since the stored mark
     is_copy: bool = False  # or has moved, and the operator has not said which
+    bystanders: list[str] = []
+    former_bystanders: list[str] = []
+    bystanders_are_new: bool = False  # no mark has been stored since they were chosen
+    consulted: bool = False  # in this run
+
+    @property
+    def awaits_bystanders(self) -> bool:
+        return bool(self.bystanders) and not self.consulted
 
     @property
     def went_back(self) -> bool:

@@ -153,6 +153,8 @@ def _bucket(config: Config) -> list[str]:
         return [str(error)]
     except marks.Mismatch as error:
         return [agreement.in_full(config, error)]
+    except marks.Unwitnessed as error:
+        return [f"{error}. If they are gone for good, run `kinmul accept-loss`; see docs/failures.md"]
     return []
 
 

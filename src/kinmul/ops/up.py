@@ -141,6 +141,10 @@ class _Cluster:
         self._wait_until_ready(self._config.nodes_of("store") if last else ())
         for node in last:
             self._start(node)
+        if resumed and len(self._config.nodes_of("ledger")) == 1:
+            # After a crash it would wait for its former workers, and those may have been taken away.
+            self._wait_until_ready(resumed)
+            agreement.consult_folders(self._config, [*self._directory.glob("worker-*/worker-*")])
         self._wait_for_workers()
         self._wait_until_ready(with_data)
 

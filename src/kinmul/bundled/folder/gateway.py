@@ -22,6 +22,7 @@ from kinmul.bundled.folder.messages import Refusal
 from kinmul.bundled.folder.objects import Draft, NoSuchKey, Objects
 from kinmul.bundled.folder.room import Room
 from kinmul.net.listener import Listener
+from kinmul.store.keys import MARKS
 
 log = logging.getLogger(__name__)
 
@@ -210,7 +211,8 @@ class Gateway:
 
         def write(piece: bytes) -> str | None:
             nonlocal draft
-            self._room.admit_more() if draft else self._room.admit()
+            # A full store still witnesses changes, such as the deletions that make room.
+            self._room.admit_more() if draft or key.startswith(MARKS) else self._room.admit()
             draft = draft or self._objects.draft(key)
             draft.write(piece)
             if exchange.left:

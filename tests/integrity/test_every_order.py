@@ -1,0 +1,196 @@
+"""The only ledger never answers without a confirmed change, in whatever order its faults come.
+
+The real coordinator's code runs on a simulated ledger, a store and three workers. The ledger's machine stops or
+crashes, and starts on its own disk, on a copy from any moment, or on an empty one. The coordinator's folder is
+no help. At each step the store and any of the workers may be away.
+"""
+
+import asyncio
+import contextlib
+import copy
+import itertools
+import logging
+import random
+from collections import Counter
+from dataclasses import dataclass, field
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+
+from kinmul.errors import Unavailable
+from kinmul.integrity import pool_witness
+from kinmul.integrity.witness import Witness
+from kinmul.ledger import marks
+from kinmul.store.client import Missing
+from tests.integrity.rows import Rows
+from tests.integrity.world import Loop
+
+NUMBERS, RESTARTS = 3, 2  # in one history. Each mark and each note takes a number
+WORKERS = {name: SimpleNamespace(name=name, host=name, machine=name, protocol=19) for name in "abc"}
+GROUPS = ["".join(group) for size in range(4) for group in itertools.combinations(WORKERS, size)]
+CONFIG = SimpleNamespace(nodes_of=lambda _: (), store_urls=["http://store"])
+
+
+@dataclass
+class State:
+    """It also stands for the database, the store, the pool and the calls to workers."""
+
+    rows: Rows = field(default_factory=lambda: Rows("0"))
+    lacks: bool = False  # a confirmed change
+    old: tuple[Rows, bool] | None = None  # a copy of the disk, and whether that lacks one
+    went_back: bool = False
+    marks: frozenset[str] = frozenset()
+    remembered: dict[tuple[str, str], int] = field(default_factory=dict)  # by worker and ledger
+    seen: dict[str, int] = field(default_factory=dict)  # by the coordinator's process
+    used: frozenset[str] = frozenset()
+    numbers: int = 0
+
+    cluster_id, up = "cluster", ""
+
+    def key(self):
+        def of(rows):
+            return *(each for each in vars(rows).values() if each is not rows.gaps), *rows.gaps.items()
+
+        memories = frozenset(self.remembered.items()), frozenset(self.seen.items()), self.used, self.marks
+        old = self.old and (of(self.old[0]), self.old[1])
+        return of(self.rows), self.lacks, old, self.went_back, self.numbers, memories
+
+    def fork(self):
+        other = copy.copy(self)
+        other.rows = copy.copy(self.rows)
+        return other
+
+    async def run(self, sql, values, **_):
+        before = self.rows.issued
+        found = self.rows.execute(sql, values, clock=10 * (self.numbers + 1))
+        self.numbers, self.rows.clock = self.numbers + (self.rows.issued != before), 0
+        return found
+
+    call = run
+
+    async def read(self, kind, sql, values):
+        return [] if "members" in sql else [msgspec.convert(row, kind) for row in await self.run(sql, values)]
+
+    async def keys(self, _):
+        return self.marks
+
+    async def get(self, key):
+        raise Missing(key)
+
+    async def put(self, key, _):
+        self.marks |= {key}
+
+    def running_workers(self):
+        return WORKERS
+
+    def answering_workers(self):
+        return {name: WORKERS[name] for name in self.up}
+
+    async def exchange(self, worker, ledger, number):
+        if worker.name not in self.up:
+            return None
+        if number > (before := self.remembered.get((worker.name, ledger), 0)):
+            self.remembered = self.remembered | {(worker.name, ledger): number}
+        return before
+
+    async def serve(self, up, *, has_store, changes):
+        """The coordinator does its duties beside these workers, and then perhaps takes a change."""
+        self.up, ledger = up, marks.Marks(self)
+        ledger.state.seen, ledger.state.used = Counter(self.seen), {*self.used}
+        witness = Witness(ledger, self, pool=pool_witness.PoolWitness(CONFIG, "own", ledger, self, self))
+        answers = False
+        with contextlib.suppress(Unavailable):
+            await (witness.round() if has_store else witness._apply_recorded_mismatch())
+        with contextlib.suppress(Unavailable):
+            if not has_store:
+                await ledger._vouch()
+            answers = not ledger.refusal and await marks._admits(self, ledger.state.seen)
+            assert not (answers and self.lacks), "it answers without a confirmed change"
+            if answers and changes:
+                await asyncio.gather(witness.witnessed(), *([witness.round()] if has_store else []))
+                self.old = self.old and (self.old[0], True)
+                self.marks |= {"something was confirmed"}
+        self.seen, self.used = dict(+ledger.state.seen), frozenset(ledger.state.used)
+        return answers
+
+    def copy_disk(self, *, stopped):
+        self.old = copy.copy(self.rows), self.lacks
+        self.old[0].uncrashed &= stopped
+
+    def restart(self, end, disk, coordinator):
+        run = str(int(self.rows.run) + 1)
+        self.rows.uncrashed &= end != "crash"
+        if end == "stop and copy":
+            self.copy_disk(stopped=True)
+        if disk == "old":
+            self.rows, self.lacks = copy.copy(self.old[0]), self.old[1]
+        if disk == "empty":
+            self.rows, self.lacks = Rows(run, f"ledger-{run}"), "something was confirmed" in self.marks
+        if coordinator == "restarts":
+            self.seen, self.used = {}, frozenset()
+        self.rows.run, self.went_back = run, self.went_back or disk != "own"
+        if int(run) == RESTARTS:
+            self.old = None
+
+
+async def steps_from(state):
+    answers = await state.fork().serve("abc", has_store=True, changes=False)
+    assert answers or state.went_back, "it does not answer on its own disk, though all nodes are up"
+    for up, has_store, changes in itertools.product(GROUPS, [False, True], [False, True]):
+        if not changes or state.numbers < NUMBERS:
+            await (after := state.fork()).serve(up, has_store=has_store, changes=changes)
+            yield f"{'a change' if changes else 'a round'} with {up!r}{' and the store' * has_store}", after
+    if int(state.rows.run) < RESTARTS:
+        (after := state.fork()).copy_disk(stopped=False)
+        yield "copy", after
+        ends = [(end, "own") for end in ("crash", "stop", "stop and copy")] + [("crash", "empty")]
+        for end, disk in ends + [("crash", "old")] * bool(state.old):
+            for coordinator in "restarts", "lives on":
+                (after := state.fork()).restart(end, disk, coordinator)
+                yield f"{end}, {disk} disk, the coordinator {coordinator}", after
+
+
+async def explore():
+    waiting, known = [(State(), ())], set()
+    for state, history in waiting:
+        try:
+            async for step, after in steps_from(state):
+                if after.numbers <= NUMBERS and (key := after.key()) not in known:
+                    known.add(key)
+                    waiting.append((after, (*history, step)))
+        except AssertionError as error:
+            raise AssertionError(f"{error} after: {'; '.join(history)}") from None
+    return [state for state, _ in waiting]
+
+
+@pytest.fixture
+def every_state(monkeypatch, caplog):
+    monkeypatch.setattr(pool_witness, "ABSENT_S", 0)
+    caplog.set_level(logging.CRITICAL)
+    with asyncio.Runner(loop_factory=lambda: Loop(random.Random(0))) as runner:
+        yield lambda: runner.run(explore())
+
+
+def test_no_order_of_faults_lets_an_old_or_empty_ledger_answer(every_state):
+    states = every_state()
+    print(len(states), "states")
+    assert any(each.lacks for each in states) and any(
+        each.rows.confirmed > each.rows.stored for each in states
+    )
+
+
+@pytest.mark.parametrize(
+    ("rule", "weaker"),
+    [
+        ("integrity.pool_witness.is_consulted", lambda _, heard: bool(heard)),
+        ("integrity.pool_witness.is_witnessed", lambda _, told: bool(told)),
+        ("integrity.pool_witness.is_witnessed", lambda at, told: bool(told) and {*told} >= {*at.bystanders}),
+        ("ledger.marks.Marks._has_outlived", lambda *_: True),
+    ],
+    ids=["one is heard", "one is told", "new ones count at once", "anybody vouches"],
+)
+def test_each_rule_is_needed(every_state, monkeypatch, rule, weaker):
+    monkeypatch.setattr(f"kinmul.{rule}", weaker)
+    with pytest.raises(AssertionError, match="without a confirmed change"):
+        every_state()
