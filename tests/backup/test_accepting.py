@@ -7,6 +7,7 @@ from unittest.mock import AsyncMock
 import pytest
 from msgspec.structs import replace
 
+from kinmul.config import External
 from kinmul.coordinator import maintenance
 from kinmul.integrity import accepting, agreement, deletions, marks
 from kinmul.ops import doctor
@@ -16,7 +17,8 @@ from kinmul.supervision.children import NodeFailed
 from tests.backup.test_claims import Site, buckets, sites  # noqa: F401 (fixtures)
 from tests.backup.test_marks import copy_of, mark
 from tests.backup.test_verdicts import scrub_all
-from tests.ledger.conftest import server  # noqa: F401 (a fixture)
+from tests.integrity.test_rows import NEW_RUN
+from tests.ledger.conftest import desk, server  # noqa: F401 (fixtures)
 from tests.ledger.desk import Desk
 from tests.ledger.test_own_postgresql import Database
 
@@ -139,6 +141,35 @@ async def test_a_ledger_whose_configuration_changes_step_by_step_is_no_copy(site
         assert not await site.findings()
 
 
+@pytest.mark.parametrize("bucket", ["the same", "another"])
+async def test_a_clone_of_the_disk_under_a_copy_of_the_configuration_is_a_copy(site: Site, bucket: str):
+    ledger = site.desk.ledger.marks
+    await ledger.settle(site.config)
+    site.desk.server.sql("UPDATE mark_gaps SET run = 'the original'")
+    await ledger.settle(site.config)
+    assert not await site.findings()
+    cloned = replace(site.config, external=replace(site.config.external, ledger_dsn="host=127.0.0.2"))
+    await ledger.settle(cloned if bucket == "the same" else replace(cloned, bucket="trial"))
+    assert ("is a copy" in await site.findings()) == (bucket == "the same")
+    await ledger.settle(site.config)
+    assert not await site.findings()
+
+
+async def test_a_copy_of_ups_folder_does_not_get_the_originals_s3(desk: Desk, monkeypatch):  # noqa: F811
+    config = replace(desk.server.config, external=External(store_endpoint="http://127.0.0.1:1"))
+    await desk.ledger.marks.settle(config)
+    monkeypatch.setattr("socket.gethostname", lambda: "another")
+    await desk.ledger.marks.settle(config)
+    assert (await desk.ledger.marks.position()).is_copy
+
+
+async def test_a_dump_from_before_the_upgrade_is_known_under_a_copy_of_the_configuration(site: Site):
+    site.desk.server.sql(NEW_RUN)  # which makes the table anew, as loading a dump does
+    await marks.settle(site.desk.ledger.marks, site.store, site.config)
+    assert "is a copy" in await site.findings()
+    assert (await accept(site)) == accepting.Accepted(moved=True) and not await site.findings()
+
+
 @pytest.mark.parametrize("is_trial", [False, True])
 async def test_a_dump_from_before_the_upgrade_is_known_by_the_cluster_in_its_marks(
     site: Site, is_trial: bool
@@ -180,3 +211,19 @@ async def test_what_was_filtered_from_a_colleagues_cohort_waits_for_the_share(si
         assert not await is_kept_after("state = 'deleted'")
     else:
         assert not await is_kept_after("awaits_share_until = now()", derived)
+
+
+@pytest.mark.parametrize("joins", ["before", "afterwards"])
+async def test_a_restore_keeps_a_quarantine(sites: list[Site], tmp_path: Path, joins: str):  # noqa: F811
+    original, restored = sites
+    await original.upload()
+    await original.desk.enrol_holders()
+    await original.desk.ledger.members.quarantine("maker", "it answered wrongly", None)
+    if joins == "before":
+        await restored.desk.enrol_holders()
+    await restored.restore(await original.back_up(tmp_path))
+    await restored.desk.enrol_holders()
+    found = {
+        each.name: each.quarantined for each in await restored.desk.ledger.members.all() if each.quarantined
+    }
+    assert found == {"maker": "it answered wrongly"}

@@ -27,8 +27,25 @@ async def test_a_bucket_with_versions_is_refused_with_the_remedy(answers):
             await versions.refuse(config_for(s3.url), "erase")
 
 
-@pytest.mark.parametrize("asked", [(200, {}, "<VersioningConfiguration/>"), DENIED, (501, {}, "")])
-async def test_one_without_them_passes_even_if_it_does_not_say_so(asked):
+@pytest.mark.parametrize("asked", [(200, {}, "<VersioningConfiguration/>"), (501, {}, "")])
+async def test_one_without_them_passes_even_if_it_knows_no_versioning(asked):
     answers = {"GET": asked, "PUT": (200, {"x-amz-version-id": "null"}, "")}
     with serving(lambda request: answers.get(request.command)) as s3:
         assert await versions.problem(config_for(s3.url), [s3.url]) == ""
+
+
+async def test_one_that_denies_the_question_may_have_them_suspended():
+    with serving(lambda request: DENIED if request.command == "GET" else None) as s3:
+        with pytest.raises(Unavailable, match="s3:GetBucketVersioning"):
+            await upload_guard.UploadGuard().require_safe(config_for(s3.url))
+        with pytest.raises(Refused, match=r"cannot erase.*s3:GetBucketVersioning"):
+            await versions.refuse(config_for(s3.url), "erase")
+
+
+async def test_no_erasure_is_confirmed_once_versioning_has_been_switched_on():
+    answers = {}
+    with serving(lambda request: answers.get(request.command)) as s3:
+        await versions.refuse(config := config_for(s3.url), "erase")
+        answers["GET"] = 200, {}, STATUS.format("Enabled")
+        with pytest.raises(Refused, match="versioning"):
+            await versions.refuse(config, "erase")

@@ -1,8 +1,8 @@
 """The only ledger never answers without a confirmed change, in whatever order its faults come.
 
-The real coordinator's code runs on a simulated ledger, a store and three workers. The ledger's machine stops or
-crashes, and starts on its own disk, on a copy from any moment, or on an empty one. The coordinator's folder is
-no help. At each step the store and any of the workers may be away.
+The real coordinator's code runs on a simulated ledger, a store and three workers. The ledger's machine stops
+or crashes, and starts on its own disk, on a copy from any moment, or on an empty one. The coordinator's
+folder is no help. At each step the store may be away or full, and any of the workers may be away.
 """
 
 import asyncio
@@ -18,7 +18,7 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
-from kinmul.errors import Unavailable
+from kinmul.errors import Refused, Unavailable
 from kinmul.integrity import pool_witness
 from kinmul.integrity.witness import Witness
 from kinmul.ledger import marks
@@ -46,15 +46,33 @@ class State:
     used: frozenset[str] = frozenset()
     numbers: int = 0
 
-    cluster_id, up = "cluster", ""
+    cluster_id, up, store = "cluster", "", "up"
+
+    def role_of(self, worker):
+        disks = [self.rows, *(self.old or ())[:1]]
+        named = ((worker in each.bystanders, worker in each.former_bystanders) for each in disks)
+        return *named, *sorted(
+            (key[1], number) for key, number in self.remembered.items() if key[0] == worker
+        )
 
     def key(self):
-        def of(rows):
-            return *(each for each in vars(rows).values() if each is not rows.gaps), *rows.gaps.items()
+        """The same for states that differ only in the workers' names, or in the names of earlier runs."""
 
-        memories = frozenset(self.remembered.items()), frozenset(self.seen.items()), self.used, self.marks
-        old = self.old and (of(self.old[0]), self.old[1])
-        return of(self.rows), self.lacks, old, self.went_back, self.numbers, memories
+        def of(rows, run):
+            numbers = (
+                rows.issued,
+                rows.stored,
+                rows.recalled,
+                rows.confirmed,
+                rows.appointed,
+                *rows.gaps.values(),
+            )
+            flags = rows.compared == run, rows.consulted == run, run in rows.gaps, rows.uncrashed
+            return rows.ledger, numbers, flags, rows.unverified_from, rows.unmarked_from, bool(rows.lacking)
+
+        disks = of(self.rows, self.rows.run), self.lacks, self.old and (of(self.old[0], "next"), self.old[1])
+        memories = *sorted(map(self.role_of, WORKERS)), frozenset(self.seen.items()), self.used, self.marks
+        return self.rows.run, disks, memories, self.went_back, self.numbers
 
     def fork(self):
         other = copy.copy(self)
@@ -79,6 +97,8 @@ class State:
         raise Missing(key)
 
     async def put(self, key, _):
+        if self.store == "full":
+            raise Refused("no-room", "the store is full")
         self.marks |= {key}
 
     def running_workers(self):
@@ -94,9 +114,9 @@ class State:
             self.remembered = self.remembered | {(worker.name, ledger): number}
         return before
 
-    async def serve(self, up, *, has_store, changes):
+    async def serve(self, up, store, *, changes):
         """The coordinator does its duties beside these workers, and then perhaps takes a change."""
-        self.up, ledger = up, marks.Marks(self)
+        self.up, self.store, has_store, ledger = up, store, store != "away", marks.Marks(self)
         ledger.state.seen, ledger.state.used = Counter(self.seen), {*self.used}
         witness = Witness(ledger, self, pool=pool_witness.PoolWitness(CONFIG, "own", ledger, self, self))
         answers = False
@@ -135,12 +155,17 @@ class State:
 
 
 async def steps_from(state):
-    answers = await state.fork().serve("abc", has_store=True, changes=False)
+    answers = await state.fork().serve("abc", "up", changes=False)
     assert answers or state.went_back, "it does not answer on its own disk, though all nodes are up"
-    for up, has_store, changes in itertools.product(GROUPS, [False, True], [False, True]):
-        if not changes or state.numbers < NUMBERS:
-            await (after := state.fork()).serve(up, has_store=has_store, changes=changes)
-            yield f"{'a change' if changes else 'a round'} with {up!r}{' and the store' * has_store}", after
+    if int(state.rows.run) == RESTARTS and not state.lacks:
+        return
+    groups = {tuple(sorted(map(state.role_of, group))): group for group in GROUPS}.values()
+    for up, store in itertools.product(groups, ["up", "full", "away"]):
+        answers = await (after := state.fork()).serve(up, store, changes=False)
+        yield f"a round beside {up!r}, with the store {store}", after
+        if answers and state.numbers < NUMBERS:
+            await (after := state.fork()).serve(up, store, changes=True)
+            yield f"a change beside {up!r}, with the store {store}", after
     if int(state.rows.run) < RESTARTS:
         (after := state.fork()).copy_disk(stopped=False)
         yield "copy", after

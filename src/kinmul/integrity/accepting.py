@@ -43,6 +43,7 @@ async def _accept(config: Config, keep_access: bool, ledger: Marks, store: Store
     done = Accepted(moved=(await ledger.position()).is_copy)
     if done.moved:
         await ledger.accept_move()
+        await ledger.settle(config)
 
     async def prepare(loss: marks.Loss) -> None:
         with short_connection(config, _DEADLINE_S) as connection:

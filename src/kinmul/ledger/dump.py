@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+import msgspec
 import psycopg
 from blake3 import blake3
 from psycopg import sql
@@ -16,7 +17,9 @@ from kinmul.errors import Refused, Unavailable
 from kinmul.ledger import marks, reconciling, schema
 from kinmul.ledger.access import withdrawals
 from kinmul.ledger.connect import barrier, current_connection, short_connection
+from kinmul.ledger.database import as_json
 from kinmul.ledger.records import garbage, members
+from kinmul.protocol.members import Member
 
 Connection = psycopg.Connection[Any]
 Rows = Mapping[Path, str]  # the files of a snapshot, each with the digest that it had when it was dumped
@@ -101,6 +104,19 @@ UPDATE jobs SET error = NULL
 WHERE id = ANY (%(jobs)s::text[]) AND NOT EXISTS (SELECT FROM segments WHERE job_id = id AND NOT good)
 """
 
+# The list of workers is not restored, but a faulty machine is no sounder in the new cluster.
+_QUARANTINED = "SELECT to_json(members) FROM members WHERE quarantined IS NOT NULL ORDER BY name"
+_OF_A_MEMBER = ", ".join(Member.__struct_fields__)
+_QUARANTINE_AGAIN = f"""
+WITH former AS (SELECT * FROM json_populate_recordset(NULL::members, %(members)s::json))
+UPDATE members SET quarantined = 'its machine had the quarantined worker ' || former.name FROM former
+WHERE members.quarantined IS NULL AND members.machine = former.machine
+    AND former.name NOT IN (SELECT name FROM members);
+INSERT INTO members ({_OF_A_MEMBER})
+SELECT {_OF_A_MEMBER} FROM json_populate_recordset(NULL::members, %(members)s::json)
+ON CONFLICT (name) DO UPDATE SET quarantined = coalesce(members.quarantined, excluded.quarantined)
+"""
+
 _CONTENTS = """
 SELECT (SELECT count(*) - 1 FROM users), (SELECT count(*) FROM cohorts), (SELECT count(*) FROM jobs)
 """
@@ -116,6 +132,7 @@ class Dump:
     tiles: list[tuple[str, str]]  # table's name and digest, for every one that can be read or is under way
     counts: tuple[int, int, int]  # users besides the administrator, cohorts and jobs
     history: list[str]  # the snapshots that this ledger wrote or descends from, oldest first
+    quarantined: list[Member]
 
     @property
     def rows(self) -> Rows:
@@ -166,6 +183,7 @@ def write(config: Config, folder: Path) -> Dump:
             tiles=connection.execute(_TILES).fetchall(),
             counts=counts,
             history=_names(connection, "SELECT name FROM snapshots ORDER BY position"),
+            quarantined=[msgspec.convert(row, Member) for (row,) in connection.execute(_QUARANTINED)],
         )
 
 
@@ -207,6 +225,7 @@ def load(
     deleted: Collection[str] = (),
     *,
     keep_access: bool = False,
+    quarantined: Sequence[Member] = (),
 ) -> tuple[withdrawals.Withdrawn, withdrawals.Ended | None]:
     """Fills a fresh ledger, wholly or not at all, with rows that were dumped after `migrations`.
 
@@ -219,6 +238,7 @@ def load(
         _fill(connection, files, migrations)
         connection.execute(garbage.SUM_UP_TOTALS)
         connection.execute(_CONTINUE_AUDIT)
+        connection.execute(_QUARANTINE_AGAIN.encode(), {"members": as_json(quarantined)})
         connection.execute(members.known_machines(config).encode())
         connection.execute("DELETE FROM snapshots")
         inherit = "INSERT INTO snapshots (name, own) VALUES (%s, false)"

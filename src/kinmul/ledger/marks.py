@@ -1,6 +1,7 @@
 """The ledger's record of the marks in the store. `integrity/marks.py` explains them."""
 
 import asyncio
+import socket
 from collections import Counter
 from collections.abc import AsyncIterator, Callable, Collection
 
@@ -10,7 +11,7 @@ from psycopg.errors import UndefinedColumn, UndefinedTable
 
 from kinmul.config import Config
 from kinmul.errors import Unavailable
-from kinmul.ledger.connect import short_connection
+from kinmul.ledger.connect import is_replicated, short_connection
 from kinmul.ledger.database import Connection, Database, as_json
 from kinmul.ledger.schema import LEDGER_NAME, NoTables
 from kinmul.ledger.witnessing import MarkState, Position, Report
@@ -159,22 +160,32 @@ SELECT ARRAY(SELECT id FROM cohorts WHERE state = 'ready' AND touched_at >= to_t
 """
 
 # A ledger's home is its cluster, its address and its database. Each may change alone, as with a new
-# configuration, a pooler or `pg_upgrade`. A copy that can run beside its original differs in two at least.
-_SETTLE = """
-WITH present (here) AS (
-    SELECT ARRAY[%(cluster)s::text, %(address)s::text, system_identifier || ' ' || 'marks'::regclass::oid]
-    FROM pg_control_system()
-), judged (here, copy) AS (
-    SELECT here, (SELECT count(*) > 1 FROM unnest(home, here) AS fact (was, is_now) WHERE was <> is_now)
-    FROM marks, present WHERE only_row
+# configuration, a pooler or `pg_upgrade`.
+_IS_AWAY_FROM_HOME = "(SELECT count(*) > 1 FROM unnest(home, here) AS fact (was, is_now) WHERE was <> is_now)"
+# A clone of its disk differs only in its place. A server that has issued numbers in this run is no clone, and
+# one that has another bucket can do no harm.
+_MAY_BE_A_CLONE = f"""buckets && %(buckets)s::text[] AND NOT places && %(places)s::text[]
+    AND NOT EXISTS (SELECT FROM mark_gaps WHERE run = {_RUN})"""
+# An earlier version recorded no home. But the name of its last run has the OID that the table had then.
+_WAS_DUMPED = """home IS NULL AND coalesce((SELECT split_part(run, ' ', 2) <> 'marks'::regclass::oid::text
+    FROM mark_gaps ORDER BY high DESC LIMIT 1), false)"""
+_SETTLE = f"""
+WITH present (here) AS (SELECT ARRAY[%(cluster)s::text, %(address)s::text, {_DATABASE}]),
+judged (here, copy) AS (
+    SELECT here, {_IS_AWAY_FROM_HOME} OR {_MAY_BE_A_CLONE} OR {_WAS_DUMPED} FROM marks, present WHERE only_row
 )
 UPDATE marks SET home = CASE WHEN copy THEN home ELSE here END, new_home = CASE WHEN copy THEN here END,
     compared = CASE WHEN NOT copy THEN compared END
-FROM judged WHERE only_row
+FROM judged WHERE only_row;
+UPDATE marks SET buckets = %(buckets)s::text[],
+    places = ARRAY(SELECT DISTINCT unnest(places || %(places)s::text[]))
+WHERE only_row AND new_home IS NULL
 """
 
 _ACCEPT_MOVE = """
-UPDATE marks SET home = coalesce(new_home, home), new_home = NULL, bystanders = '{}' WHERE only_row
+UPDATE marks SET home = coalesce(new_home, home), new_home = NULL, places = '{}', buckets = '{}',
+    bystanders = '{}'
+WHERE only_row
 """
 
 NOTE_LOSS = "INSERT INTO accepted_losses VALUES (clock_timestamp()) ON CONFLICT DO NOTHING"
@@ -269,7 +280,14 @@ class Marks:
 
     async def settle(self, config: Config) -> None:
         """Records where the ledger lives, or that it is a copy. A coordinator calls it when it starts."""
-        await self._database.run(_SETTLE, {"cluster": config.cluster_id, "address": _address(config)})
+        buckets = [config.bucket_url(url) for url in config.store_urls]
+        values = {
+            "cluster": config.cluster_id,
+            "address": _address(config),
+            "places": await self._places(config),
+            "buckets": buckets,
+        }
+        await self._database.run(_SETTLE, values)
 
     async def agreed(self, at: Position) -> None:
         await self._database.run(_AGREED, {"run": at.run})
@@ -331,6 +349,15 @@ class Marks:
             await self._database.run(_ACCEPT, values)
         except UndefinedColumn:
             raise Unavailable("the ledger is still an earlier version's; start a coordinator first") from None
+
+    async def _places(self, config: Config) -> list[str]:
+        """Where its servers are. Every copy of `kinmul up` has the same address, and may have the same S3."""
+        if config.external.ledger_dsn:
+            return [_address(config)]
+        if config.external.store_urls and _address(config).startswith("127.") and not is_replicated(config):
+            [row] = await self._database.run("SHOW data_directory")
+            return [f"{socket.gethostname()}:{row['data_directory']}"]
+        return _address(config).split()
 
     async def _vouch(self) -> None:
         """Lets the ledger be used without the store. It is compared as soon as that answers."""

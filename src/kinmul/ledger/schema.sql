@@ -570,6 +570,8 @@ CREATE TABLE marks (
     appointed bigint DEFAULT '-1'::integer NOT NULL,
     former_bystanders text[] DEFAULT '{}'::text[] NOT NULL,
     consulted text,
+    places text[] DEFAULT '{}'::text[] NOT NULL,
+    buckets text[] DEFAULT '{}'::text[] NOT NULL,
     CONSTRAINT marks_only_row_check CHECK (only_row)
 )
 WITH (fillfactor='10');

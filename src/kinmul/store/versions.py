@@ -21,7 +21,12 @@ async def problem(config: Config, endpoints: Sequence[str]) -> str:
     """The fault and its remedy, or an empty string. The bundled stores have none, and are not asked."""
     if not config.external.store_urls:
         return ""
-    if not await connection.probe(config, endpoints, _keeps_versions):
+    if (keeps_versions := await connection.probe(config, endpoints, _keeps_versions)) is None:
+        return (
+            f"bucket '{config.bucket}' does not say whether it ever had versioning, which keeps deleted "
+            "genotypes; the operator must give kinmul's key the right s3:GetBucketVersioning"
+        )
+    if not keeps_versions:
         return ""
     return (
         f"bucket '{config.bucket}' has or had versioning, so it keeps deleted genotypes; the operator must "
@@ -37,8 +42,8 @@ async def refuse(config: Config, what: str) -> None:
             raise Refused("bad-input", f"cannot {what}: {found}")
 
 
-async def _keeps_versions(bucket: connection.Endpoint) -> bool:
-    """Asks the bucket. Our key may lack the right to, so a write and a deletion are watched as well."""
+async def _keeps_versions(bucket: connection.Endpoint) -> bool | None:
+    """Asks the bucket, and watches a write and a deletion. None if it will not say, and shows no sign."""
 
     async def send(method: str, key: str, **query: str) -> httpx.Response:
         answer = await bucket.send(method, key, query)
@@ -46,8 +51,10 @@ async def _keeps_versions(bucket: connection.Endpoint) -> bool:
             raise TryAgain(f"HTTP {answer.status_code} when asked about versions")
         return answer
 
-    if _STATUS.search((await send("GET", "", versioning="")).text):
+    if _STATUS.search((asked := await send("GET", "", versioning="")).text):
         return True
     if (await send("PUT", _KEY)).headers.get("x-amz-version-id", "") not in ("", "null"):
         return True
-    return bool((await send("DELETE", _KEY)).headers.get("x-amz-delete-marker") == "true")
+    if (deleted := await send("DELETE", _KEY)).headers.get("x-amz-delete-marker") == "true":
+        return True
+    return None if asked.status_code == 403 and deleted.is_success else False

@@ -20,6 +20,7 @@ from blake3 import blake3
 
 from kinmul.disks import sync
 from kinmul.errors import Corrupt, Refused, Unavailable
+from kinmul.protocol.members import Member
 from kinmul.store.keys import digest_of, holds
 
 _MANIFEST = "manifest.json"
@@ -44,6 +45,7 @@ class SnapshotManifest(msgspec.Struct, frozen=True, kw_only=True):
     counts: tuple[int, int, int] | None = None  # users besides the administrator, cohorts and jobs
     history: list[str] = []  # the snapshots that the ledger had written or descended from, this one included
     deleted: list[str] = []  # prefixes that the rows refer to, but that users deleted before they were copied
+    quarantined: list[Member] = []
 
 
 class Archive:

@@ -95,6 +95,7 @@ async def back_up(config: Config, archive: Archive, *, progress: Progress) -> Tr
         counts=dumped.counts,
         history=dumped.history,
         deleted=sorted(deleted),
+        quarantined=dumped.quarantined,
     )
     archive.commit(draft, name, manifest)
     if not lost:
@@ -215,6 +216,7 @@ async def restore(
         report.lost,
         manifest.deleted,
         keep_access=keep_access,
+        quarantined=manifest.quarantined,
     )
     report.admin_token = None if keep_access else config.secrets.admin_token
     await _close(config, store)
