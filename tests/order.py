@@ -64,6 +64,7 @@ COMPUTING = (
     "check/",
     "coding/",
     "genotypes/",
+    "integrity/test_every_",
     "kernel/",
     "planning/",
     "scheduling/",

@@ -1,5 +1,6 @@
 """Workers witness what the store cannot. `test_every_order.py` tries the rules, and this the real parts."""
 
+import asyncio
 import contextlib
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
@@ -10,6 +11,7 @@ from kinmul.errors import Unavailable
 from kinmul.integrity import marks, pool_witness
 from kinmul.integrity.bystanders import Bystander, Caller
 from kinmul.integrity.witness import Witness
+from kinmul.ledger.database import servers_reached
 from kinmul.net import http
 from tests.ledger.conftest import desk, server  # noqa: F401 (fixtures)
 
@@ -117,6 +119,29 @@ async def test_a_stranger_at_a_workers_port_neither_witnesses_nor_raises_an_alar
         with pytest.raises(marks.Unwitnessed):
             await witness.round()
     assert not (await desk.ledger.marks.position()).went_back
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+async def test_a_commit_before_a_restart_is_not_confirmed_after_it(desk, store, monkeypatch, restarts):  # noqa: F811
+    monkeypatch.setattr("kinmul.integrity.witness.AWAY_AFTER_S", 600)
+    async with coordinator_beside(desk, store, {}) as witness:
+        servers_reached.set(set())
+        await desk.job()
+        if restarts:
+            desk.server.stop()
+            desk.server.start()
+        with (
+            pytest.raises(Unavailable, match="during this request") if restarts else contextlib.nullcontext()
+        ):
+            await asyncio.gather(witness.witnessed(), witness.round())
+
+
+async def test_the_first_use_of_a_renewed_token_is_confirmed_like_any_change(desk):  # noqa: F811
+    desk.server.sql("""INSERT INTO renewals (token_hash, user_name, replaces)
+        SELECT 'new', name, token_hash FROM users WHERE name = 'ann'""")
+    for calls in 1, 0:
+        assert (await desk.ledger.users.holder_of("new", confirm := AsyncMock())).name == "ann"
+        assert confirm.await_count == calls
 
 
 def pool_witness_of(workers, store_host="own", caller=None):

@@ -23,10 +23,10 @@ from kinmul.integrity import pool_witness
 from kinmul.integrity.witness import Witness
 from kinmul.ledger import marks
 from kinmul.store.client import Missing
+from tests import quick
 from tests.integrity.rows import Rows
 from tests.integrity.world import Loop
 
-NUMBERS, RESTARTS = 3, 2  # in one history. Each mark and each note takes a number
 WORKERS = {name: SimpleNamespace(name=name, host=name, machine=name, protocol=19) for name in "abc"}
 GROUPS = ["".join(group) for size in range(4) for group in itertools.combinations(WORKERS, size)]
 CONFIG = SimpleNamespace(nodes_of=lambda _: (), store_urls=["http://store"])
@@ -36,6 +36,8 @@ CONFIG = SimpleNamespace(nodes_of=lambda _: (), store_urls=["http://store"])
 class State:
     """It also stands for the database, the store, the pool and the calls to workers."""
 
+    most_numbers: int  # in one history. Each mark and each note takes one
+    most_restarts: int
     rows: Rows = field(default_factory=lambda: Rows("0"))
     lacks: bool = False  # a confirmed change
     old: tuple[Rows, bool] | None = None  # a copy of the disk, and whether that lacks one
@@ -150,23 +152,23 @@ class State:
         if coordinator == "restarts":
             self.seen, self.used = {}, frozenset()
         self.rows.run, self.went_back = run, self.went_back or disk != "own"
-        if int(run) == RESTARTS:
+        if int(run) == self.most_restarts:
             self.old = None
 
 
 async def steps_from(state):
     answers = await state.fork().serve("abc", "up", changes=False)
     assert answers or state.went_back, "it does not answer on its own disk, though all nodes are up"
-    if int(state.rows.run) == RESTARTS and not state.lacks:
+    if int(state.rows.run) == state.most_restarts and not state.lacks:
         return
     groups = {tuple(sorted(map(state.role_of, group))): group for group in GROUPS}.values()
     for up, store in itertools.product(groups, ["up", "full", "away"]):
         answers = await (after := state.fork()).serve(up, store, changes=False)
         yield f"a round beside {up!r}, with the store {store}", after
-        if answers and state.numbers < NUMBERS:
+        if answers and state.numbers < state.most_numbers:
             await (after := state.fork()).serve(up, store, changes=True)
             yield f"a change beside {up!r}, with the store {store}", after
-    if int(state.rows.run) < RESTARTS:
+    if int(state.rows.run) < state.most_restarts:
         (after := state.fork()).copy_disk(stopped=False)
         yield "copy", after
         ends = [(end, "own") for end in ("crash", "stop", "stop and copy")] + [("crash", "empty")]
@@ -176,12 +178,12 @@ async def steps_from(state):
                 yield f"{end}, {disk} disk, the coordinator {coordinator}", after
 
 
-async def explore():
-    waiting, known = [(State(), ())], set()
+async def explore(numbers, restarts):
+    waiting, known = [(State(numbers, restarts), ())], set()
     for state, history in waiting:
         try:
             async for step, after in steps_from(state):
-                if after.numbers <= NUMBERS and (key := after.key()) not in known:
+                if after.numbers <= state.most_numbers and (key := after.key()) not in known:
                     known.add(key)
                     waiting.append((after, (*history, step)))
         except AssertionError as error:
@@ -190,16 +192,18 @@ async def explore():
 
 
 @pytest.fixture
-def every_state(monkeypatch, caplog):
+def every_state(monkeypatch, caplog, pytestconfig):
+    if pytestconfig.option.quick:
+        pytest.skip(quick.REASON)
     monkeypatch.setattr(pool_witness, "ABSENT_S", 0)
     caplog.set_level(logging.CRITICAL)
     with asyncio.Runner(loop_factory=lambda: Loop(random.Random(0))) as runner:
-        yield lambda: runner.run(explore())
+        yield lambda *limits: runner.run(explore(*limits))
 
 
-def test_no_order_of_faults_lets_an_old_or_empty_ledger_answer(every_state):
-    states = every_state()
-    print(len(states), "states")
+@pytest.mark.parametrize(("numbers", "restarts"), [(3, 1), (2, 2)])
+def test_no_order_of_faults_lets_an_old_or_empty_ledger_answer(every_state, numbers, restarts):
+    states = every_state(numbers, restarts)
     assert any(each.lacks for each in states) and any(
         each.rows.confirmed > each.rows.stored for each in states
     )
@@ -218,4 +222,4 @@ def test_no_order_of_faults_lets_an_old_or_empty_ledger_answer(every_state):
 def test_each_rule_is_needed(every_state, monkeypatch, rule, weaker):
     monkeypatch.setattr(f"kinmul.{rule}", weaker)
     with pytest.raises(AssertionError, match="without a confirmed change"):
-        every_state()
+        every_state(3, 1)

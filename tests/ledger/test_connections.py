@@ -131,6 +131,13 @@ class TestBehindAPooler:
         await ledger.identity()
 
 
+async def test_a_call_that_has_lost_time_elsewhere_still_says_why_it_was_held_up(desk: Desk, monkeypatch):
+    monkeypatch.setattr("kinmul.ledger.marks.COMPARISON_S", 600)  # so the call's own deadline comes first
+    (ledger := desk.open()).guard()
+    with pytest.raises(Unavailable, match="started anew"):
+        await ledger.identity()
+
+
 @pytest.mark.parametrize(
     ("dsn", "environment"),
     [

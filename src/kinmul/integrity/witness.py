@@ -14,6 +14,7 @@ from kinmul.errors import KinmulError, Unavailable
 from kinmul.integrity import marks
 from kinmul.integrity.memory import Memory
 from kinmul.integrity.pool_witness import PoolWitness
+from kinmul.ledger.database import servers_reached
 from kinmul.ledger.marks import Marks, now
 from kinmul.ledger.witnessing import CONFIRMED, Change, Position, Report, Round
 from kinmul.store.client import Store
@@ -73,6 +74,10 @@ class Witness:
                 raise Unavailable(failure)
         finally:
             del self._waiting[change]
+        # A mark made on one disk says nothing of a commit on another. Replicas lose none in a failover.
+        started = self._state.run.partition(" ")[0]
+        if self._pool and not all(server.startswith(started) for server in servers_reached.get(())):
+            raise Unavailable("the ledger has started anew during this request, and may lack it; repeat it")
 
     async def round(self) -> None:
         """Compares the ledger with the store, and makes a mark if anything has changed."""

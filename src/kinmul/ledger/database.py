@@ -9,6 +9,7 @@ import asyncio
 import contextlib
 import itertools
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+from contextvars import ContextVar
 from typing import Any, TypeVar
 
 import msgspec
@@ -34,19 +35,22 @@ IN_INDEX_ORDER = "SET LOCAL enable_sort = off;"
 # Before a query whose best plan depends on its values. Any other is planned once, without seeing them.
 PLAN_AFRESH = "SET LOCAL plan_cache_mode = force_custom_plan;"
 
+# Whoever sets it learns which runs of the server its calls have reached, each as `Connection.server`.
+servers_reached: ContextVar[set[str]] = ContextVar("servers_reached")
+
 
 def as_json(value: object) -> str:
     return msgspec.json.encode(value).decode()
 
 
-async def _unguarded(_: Connection | None) -> None:
+async def _unguarded(*_: object) -> None:
     pass
 
 
 class Database:
     def __init__(self, config: Config, size: int) -> None:
-        # It may refuse any call, and is shown each new connection.
-        self.guard: Callable[[Connection | None], Awaitable[None]] = _unguarded
+        # It may refuse any call, and is shown each new connection. It says why before it holds a call up.
+        self.guard: Callable[[Connection | None, Callable[[str], None]], Awaitable[None]] = _unguarded
         self._config = config
         self._primary = Primary(config)
         self._slots = FairSlots(size)
@@ -65,16 +69,17 @@ class Database:
 
         With `confirm`, all that the call wrote or saw is replicated by the time it returns.
         """
+        delays = [f"the ledger did not answer within {deadline_s:g} s"]
         try:
             # A call that got its connection only at the deadline would be cut, and the connection with it.
             async with asyncio.timeout(deadline_s), self._slots.held(0.8 * deadline_s):
                 with self._primary.calling():
-                    return await self._run(sql, values, confirm)
+                    return await self._run(sql, values, confirm, delays.append)
         except Crowded as error:
             raise Unavailable(str(error)) from None
         except TimeoutError:
             self.close()
-            raise Unavailable(f"the ledger did not answer within {deadline_s:g} s") from None
+            raise Unavailable(delays[-1]) from None
         except psycopg.Error as error:
             if not _is_outage(error):
                 raise
@@ -117,8 +122,10 @@ class Database:
         while self._idle:
             self._idle.pop().pgconn.finish()
 
-    async def _run(self, sql: str, values: Mapping[str, Any] | None, confirm: bool) -> list[Row]:
-        await self.guard(None)
+    async def _run(
+        self, sql: str, values: Mapping[str, Any] | None, confirm: bool, held_up: Callable[[str], None]
+    ) -> list[Row]:
+        await self.guard(None, held_up)
         if self._idle:
             # Since it was last used, the server may have restarted, or a migration have outdated its plans.
             with contextlib.suppress(*_OUTAGES, psycopg.errors.FeatureNotSupported):
@@ -126,7 +133,7 @@ class Database:
             self.close()
         connection = await self._primary.connect()
         try:
-            await self.guard(connection)
+            await self.guard(connection, held_up)
         except BaseException:
             await connection.close()
             raise
@@ -150,6 +157,7 @@ class Database:
             await connection.close()
             raise
         self._idle.append(connection)
+        servers_reached.get(set()).add(connection.server)
         return rows
 
 

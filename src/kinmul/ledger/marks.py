@@ -232,10 +232,13 @@ class Marks:
     def store_silent_s(self) -> float:
         return self.state.silent_s(now())
 
-    async def admit(self, connection: Connection | None) -> None:
+    async def admit(
+        self, connection: Connection | None, held_up: Callable[[str], None] = lambda _: None
+    ) -> None:
         """The guard of a coordinator's other calls. A new connection may lead to an old disk."""
         deadline = now() + COMPARISON_S
         while not self.refusal and connection and not await _admits(connection, self.state.seen):
+            held_up(self._why_unused)
             if now() > deadline - COMPARISON_S / 2 and self.store_silent_s() >= AWAY_S:
                 await self._vouch()
             if now() > deadline:

@@ -96,6 +96,7 @@ class MarkState:
     def __init__(self) -> None:
         self.seen: Counter[str] = Counter()  # by ledger, the last number that it was seen to have issued
         self.used: set[str] = set()  # the ledgers that were seen in use, and so had been compared
+        self.run = ""  # of the ledger, at the last reading
         self.refusal = ""
         self._is_on_record = False  # the refusal, in the ledger
         self._silent_since: float | None = None  # the round under way, or the first that the store failed
@@ -111,7 +112,7 @@ class MarkState:
 
         `before` is what had been seen when it was asked for. A number seen since may be rightly beyond it.
         """
-        latest = self.seen[at.ledger]
+        latest, self.run = self.seen[at.ledger], at.run
         if not at.went_back and at.has_leapt_over(latest):
             return Recall(latest, in_a_gap=True)
         if before[at.ledger] > max(at.issued, at.recalled):

@@ -119,6 +119,22 @@ def test_a_replaced_primary_is_ended_even_while_its_patroni_is_frozen(ledgers: L
     assert not ledgers.lost()
 
 
+def test_a_primary_takes_no_free_lock_even_while_its_supervisor_is_frozen(ledgers: Ledgers) -> None:
+    primary, *standbys = ledgers.roles()
+    await_trusted(ledgers)
+    ledgers.signal(signal.SIGSTOP, *standbys)
+    _supervisor, *family = ledgers.signal(signal.SIGSTOP, primary)
+    servers = [process for process in family if alive(process) and process.name() == "postgres"]
+    until("etcd", lambda: ledgers.etcd().delete_prefix(patroni.LEADER_KEY) is None)
+    send(family, signal.SIGCONT)
+    try:
+        until("its PostgreSQL to end", lambda: not any(map(alive, servers)))
+    finally:
+        ledgers.signal(signal.SIGCONT, primary, *standbys)
+    ledgers.await_whole()
+    assert not ledgers.lost()
+
+
 def test_a_primary_with_commits_that_no_standby_has_is_rewound(ledgers: Ledgers) -> None:
     primary, *standbys = ledgers.roles()
     ledgers.cut_off(*standbys)

@@ -130,7 +130,7 @@ class Replica:
         self._become_standby()
         self._lease.expired.clear()
         settings = patroni.configure(self._server, self._credentials, self._etcd)
-        argv = postgres.unprivileged(sys.executable, "-m", "patroni", settings)
+        argv = postgres.unprivileged(sys.executable, "-m", f"{__package__}.elected_only", "patroni", settings)
         child = children.start("patroni", argv, grace_s=5, death_signal=signal.SIGTERM)
         log.warning("%s", self._watch(child))
         child.process.kill()

@@ -36,6 +36,7 @@ from kinmul.coordinator.user_limits import Queued, Turn, Turns
 from kinmul.errors import Refused, Unavailable
 from kinmul.integrity import marks
 from kinmul.ledger.access.users import ADMIN, User
+from kinmul.ledger.database import servers_reached
 from kinmul.ledger.fairness import on_behalf_of
 from kinmul.net import proof
 from kinmul.net.proof import token_hash
@@ -134,6 +135,7 @@ class RequestGate:
             await self._app(scope, receive, send)
             return
         request = Request(scope, receive)
+        servers_reached.set(set())
         request.state.user = user = await self._user_of(request)
         with self._requests.holding(user.name, 1), on_behalf_of(user.name), ExitStack() as held:
             if serving := scope["state"].get(SERVING):
@@ -205,7 +207,7 @@ class RequestGate:
         if hmac.compare_digest(hashed, self._admin_hash):
             return ADMIN
         with on_behalf_of(self._last_holders.get(hashed, _STRANGERS)):
-            user = await self._service.ledger.users.holder_of(hashed)
+            user = await self._service.ledger.users.holder_of(hashed, self._service.witness.witnessed)
         self._last_holders.pop(hashed, None)
         if user:
             self._last_holders[hashed] = user.name

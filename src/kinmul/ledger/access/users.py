@@ -1,5 +1,6 @@
 """Users. The ledger sees only the hashes of their tokens."""
 
+from collections.abc import Awaitable, Callable
 from datetime import datetime
 
 import msgspec
@@ -94,14 +95,18 @@ class Users:
         self._database = database
         self._defaults = {"default_s": policy.token_lifetime_s}
 
-    async def holder_of(self, token_hash: str) -> User | None:
-        """Refuses a token that has expired, and says when it did."""
+    async def holder_of(
+        self, token_hash: str, confirm: Callable[[], Awaitable[None]] | None = None
+    ) -> User | None:
+        """Refuses an expired token. A renewed one's first use ends the former, and calls `confirm`."""
         values = {"hash": token_hash, **self._defaults}
         # Confirmed, since a deposed primary still knows a revoked token, and the request's next call may
         # go to the new primary.
         rows = await self._database.run(_HOLDER, values)
         if not rows or rows[0]["expired"]:
             rows = await self._database.run(_FIRST_USE, values)
+            if confirm and rows and not rows[0]["expired"]:
+                await confirm()
         if rows and rows[0]["expired"]:
             raise Refused(
                 "unauthorized",
