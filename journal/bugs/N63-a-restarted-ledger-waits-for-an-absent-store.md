@@ -12,4 +12,4 @@ Status: fixed. Found by a testing model.
 
 **Test.** That history test, unchanged, and `test_a_ledger_that_restarts_while_the_store_is_away_is_used_and_compared_later` in `tests/backup/test_marks.py`.
 
-**Narrowed** by [N860](N860-an-old-ledger-answers-while-the-store-is-away.md): a restarted coordinator now needs the word of workers.
+**Narrowed** by [N860](N860-an-old-ledger-answers-while-the-store-is-away.md): a restarted coordinator now waits for the store.

@@ -15,3 +15,5 @@ By reading, it no longer loses anything in silence. Whichever side is given up l
 **Cost.** The primary's supervisor reads one more prefix from etcd twice a second.
 
 **Test.** `test_a_replaced_primary_is_ended_even_while_its_patroni_is_frozen` in `tests/ops/postgres_ha/test_failover.py`.
+
+[N1167](N1167-a-thawed-primary-takes-a-free-lock.md) closes the race.

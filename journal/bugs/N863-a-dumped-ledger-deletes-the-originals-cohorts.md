@@ -11,3 +11,5 @@ Status: fixed. Found by a testing model.
 **Test.** `test_a_copy_of_the_ledger_deletes_nothing_until_it_is_said_to_have_moved` in `tests/backup/test_accepting.py`.
 
 **Cost.** Migration 550. Moving the ledger with `pg_dump` takes one more command.
+
+[N1161](N1161-a-cloned-ledger-deletes-the-originals-cohorts.md) covers clones and those earlier dumps.

@@ -2,7 +2,7 @@
 
 import asyncio
 from pathlib import Path
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
@@ -11,6 +11,7 @@ from kinmul.config import External
 from kinmul.coordinator import maintenance
 from kinmul.integrity import accepting, agreement, deletions, marks
 from kinmul.ops import doctor
+from kinmul.ops.backup import transfer
 from kinmul.store import keys
 from kinmul.supervision import history
 from kinmul.supervision.children import NodeFailed
@@ -227,3 +228,20 @@ async def test_a_restore_keeps_a_quarantine(sites: list[Site], tmp_path: Path, j
         each.name: each.quarantined for each in await restored.desk.ledger.members.all() if each.quarantined
     }
     assert found == {"maker": "it answered wrongly"}
+
+
+async def test_an_interrupted_backup_leaves_a_private_folder_and_the_earlier_snapshot(
+    sites: list[Site],  # noqa: F811
+    site: Site,
+    tmp_path: Path,
+):
+    archive = await site.back_up(tmp_path / "backup")
+    before = archive.names()
+    await site.upload()
+    with pytest.raises(InterruptedError), archive.locked(writing=True):
+        archive.commit = Mock(side_effect=InterruptedError)
+        await transfer.back_up(site.config, archive, progress=Mock())
+    assert archive.names() == before and not (tmp_path / "backup").stat().st_mode & 0o077
+    await sites[1].restore(archive)
+    [cohort] = sites[1].desk.server.sql("SELECT id FROM cohorts")
+    assert await sites[1].objects(cohort) == 2

@@ -19,6 +19,7 @@ from tests import needs
 from tests.ledger.conftest import desk, server  # noqa: F401 (fixtures)
 from tests.ledger.desk import Desk
 from tests.ledger.test_connections import pooler  # noqa: F401 (a fixture)
+from tests.open_bugs.marker import BugShows, open_bug
 
 
 async def hang(*_: object) -> None:
@@ -110,3 +111,9 @@ async def test_only_a_submission_counts_as_a_job(line: str):
 )
 async def test_no_way_of_reading_a_table_waits_for_a_mark(route):
     (await witness_of(f"{min(route.methods)} {route.path}")).witnessed.assert_not_awaited()
+
+
+@open_bug("N1168")
+async def test_a_read_is_witnessed_before_it_is_answered():
+    if not (await witness_of("GET /v1/jobs/j/manifest")).witnessed.await_count:
+        raise BugShows("its entry in the audit log is only on the ledger's disk")
