@@ -170,3 +170,8 @@ Paths are under `tests/`. A reviewing model that had not written them found the 
 | a packed product that is one bit short | `worker/test_bitpacking.py`: one bit fewer, and one more |
 | threads that wait for one signing share its failure | `client/test_sending.py` |
 | a cut between only a coordinator and workers | Both `history/test_half_alive_*.py` keep one until new jobs have ended |
+
+## The mock of SeaweedFS, and the two tests on Ceph
+
+Both tests on Ceph gave a client a URL of the bucket, which nothing does any more. `client/test_failures.py` has expired URLs of gateways, and `gateway/test_uploading.py` now shows that a user's headers do not reach the store.
+The mock stays a mock. SeaweedFS is neither bundled nor among the stores that the manual names, so no promise rests on it.
