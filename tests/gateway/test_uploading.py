@@ -134,7 +134,7 @@ def test_an_uploads_url_neither_copies_an_object_nor_replaces_one(cluster, token
     assert statuses(urls, b"", copying) == {403}
     assert not stored(cluster, keys.chunks_of(second))
     # The store would obey that header, so this shows that a user's headers do not reach it.
-    assert statuses(urls[:1], other, copying) == {200}
+    assert statuses(urls, other, copying) == {200}
     sent = keys.cohort_chunk(second, chunks.digest(other))
     assert bytes(in_store(cluster, lambda store: store.get_chunk(sent, chunks.digest(other))).packed) == other
 

@@ -88,7 +88,7 @@ async def contents(desk: Desk) -> tuple[object, ...]:
 def test_the_scripts_name_every_table_after_those_that_it_refers_to(desk: Desk):
     names = schema.tables(schema.scripts())
     made = desk.server.sql("SELECT tablename FROM pg_tables WHERE schemaname = 'public'")
-    unlogged = "archive_leases", "gateways", "pulses", "wanted_segments"
+    unlogged = "uncrashed", "archive_leases", "gateways", "pulses", "wanted_segments"
     assert sorted([*names, "migrations", *unlogged]) == sorted(made)
     references = """SELECT ARRAY[conrelid, confrelid]::regclass[]::text[] FROM pg_constraint
         WHERE contype = 'f' AND connamespace = 'public'::regnamespace"""
