@@ -21,6 +21,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1134 | [If the disks of most machines hang at once, a job can stand still for two minutes](N1134-most-disks-hang.md) | a reviewing model |
 | N1135 | [Unless the operator sets a quota, one user can fill the store](N1135-one-user-can-fill-the-store.md) | a reviewing model |
 | N1136 | [If the other racks have only a worker or two, a job may not be done until the store is back](N1136-last-tiles-stay-in-one-rack.md) | a testing model |
+| N1168 | [A ledger that goes back to a very recent snapshot can lose audit entries of reads unnoticed](N1168-the-last-reads-can-leave-the-audit-log.md) | a reviewing model |
 
 ## Settled
 
@@ -479,3 +480,11 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1082 | [The audit log of a name omits the versions that have been collected](N1082-the-log-of-a-name-omits-collected-versions.md) | a reviewing model |
 | N1083 | [A view that is made while its parent is being named is deleted with its grandparent](N1083-a-view-that-is-made-while-its-parent-is-named.md) | a reviewing model |
 | N1084 | [Deleted genotypes can stay for good in a kept SeaweedFS folder, or in another cluster's bucket](N1084-deleted-genotypes-can-stay-for-good.md) | a reviewing model |
+| N1160 | [An old ledger answers while the workers that know better are away](N1160-an-old-ledger-answers-while-its-witnesses-are-away.md) | a reviewing model |
+| N1161 | [A cloned ledger under a copy of `cluster.toml` deletes the original's cohorts](N1161-a-cloned-ledger-deletes-the-originals-cohorts.md) | a reviewing model |
+| N1162 | [A restore forgets quarantines](N1162-a-restore-forgets-quarantines.md) | a reviewing model |
+| N1163 | [A change is confirmed across a swap of the ledger's disk](N1163-a-change-is-confirmed-across-a-swap-of-disks.md) | a reviewing model |
+| N1164 | [A bucket with suspended versioning passes if it denies the question](N1164-suspended-versioning-passes.md) | a reviewing model |
+| N1165 | [A call that waits for a comparison blames the ledger's silence](N1165-a-held-up-call-blames-the-ledger.md) | a testing model |
+| N1166 | [Ledger, store and witnesses that all go back to one moment answer as if current](N1166-all-disks-go-back-together.md) | a reviewing model |
+| N1167 | [A thawed former primary takes the ledger's lock without an election](N1167-a-thawed-primary-takes-a-free-lock.md) | a reviewing model |
