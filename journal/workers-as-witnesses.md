@@ -65,6 +65,6 @@ It applies to every ledger but the replicated one, wherever the coordinators are
 
 ## What it costs, and what remains
 
-After a power cut the service waits for three of five workers. If they never return, as under Slurm or on an operator's Ray, it takes `accept-loss`. While the store and most witnesses are away, changes get a 503. So do those beside a full Ceph or S3 without workers, though a deletion still makes room.
+After a power cut the service waits for three of five workers. If they never return, as under Slurm, it takes `accept-loss`. While the store and most witnesses are away, changes get a 503. So do those beside a full Ceph or S3 without workers, though a deletion still makes room.
 
 A witness that returns without its disk counts as heard, since waiting could bring nothing back. If all that knew of a change have lost their disks too, nothing is noticed. Nor is it if a machine goes back with its memory while the store is away.

@@ -171,7 +171,7 @@ def test_random_ids_of_the_greatest_length_fit_their_block():
 async def test_a_users_first_request_does_not_queue_with_unknown_tokens():
     ledger, queues = AsyncMock(), []
 
-    async def holder_of(hashed):
+    async def holder_of(hashed, _):
         queues.append(fairness.caller())
         return User("ann", False) if hashed == token_hash("hers") else None
 

@@ -6,9 +6,11 @@ from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
 import pytest
+from msgspec.structs import replace
 
+from kinmul.config import External
 from kinmul.errors import Unavailable
-from kinmul.integrity import marks, pool_witness
+from kinmul.integrity import agreement, marks, pool_witness
 from kinmul.integrity.bystanders import Bystander, Caller
 from kinmul.integrity.witness import Witness
 from kinmul.ledger.database import servers_reached
@@ -89,6 +91,8 @@ async def test_after_a_crash_the_ledger_waits_for_its_workers_or_the_operator(de
         with pytest.raises(marks.Unwitnessed, match="w0"):
             await witness.round()
         assert not (await desk.open().marks.position()).compared
+        config = replace(desk.server.config, external=External(store_endpoint="http://127.0.0.1:1"))
+        assert "w0" in await asyncio.to_thread(agreement.awaited_witnesses, config)
         assert "w0" in await marks.accept_loss(desk.open().marks, store, prepare := AsyncMock())
         assert prepare.await_args.args[0].of_ledger
         await witness.round()

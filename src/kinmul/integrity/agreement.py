@@ -14,7 +14,7 @@ from kinmul.integrity import marks
 from kinmul.integrity.number_file import FILE, read_numbers
 from kinmul.integrity.pool_witness import hold_against
 from kinmul.ledger.database import Database
-from kinmul.ledger.marks import Marks
+from kinmul.ledger.marks import Marks, awaited_workers
 from kinmul.store.client import Store
 from kinmul.store.durability import ROUND_TRIP_S
 from kinmul.supervision import history
@@ -78,6 +78,14 @@ def in_full(config: Config, found: marks.Mismatch) -> str:
     with contextlib.suppress(Unavailable):
         return asyncio.run(run(partial(marks.in_full, found=found), config))
     return str(found)
+
+
+def awaited_witnesses(config: Config) -> str:
+    """Which workers a ledger that has crashed waits for, if any."""
+    with contextlib.suppress(Unavailable):
+        at = asyncio.run(run(lambda ledger, _: ledger.position(), config))
+        return awaited_workers(at) if at.awaits_bystanders else ""
+    return ""
 
 
 def consult_folders(config: Config, folders: Collection[Path]) -> None:

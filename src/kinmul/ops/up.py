@@ -38,6 +38,7 @@ _STOP_ORDER: tuple[tuple[Role, ...], ...] = (
     ("etcd",),
 )
 _NO_PROGRESS_S = 300
+_WITNESSES_S = 120  # after which the operator is told that the ledger waits for workers elsewhere
 _ARCHIVE_STALLED_S = 10
 _PORT_TAKEN_S = 10
 
@@ -118,6 +119,7 @@ class _Cluster:
         self._started: dict[Node, Child] = {}
         self._reserved: list[socket.socket] = []
         self.refusal = ""  # the nodes stay up, since `kinmul doctor` and `accept-loss` need them
+        self._began = time.monotonic()
 
     def start(self) -> None:
         _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)  # each worker's port takes one
@@ -144,7 +146,7 @@ class _Cluster:
         if resumed and len(self._config.nodes_of("ledger")) == 1:
             # After a crash it would wait for its former workers, and those may have been taken away.
             self._wait_until_ready(resumed)
-            agreement.consult_folders(self._config, [*self._directory.glob("worker-*/worker-*")])
+            agreement.consult_folders(self._config, self._workers_folders())
         self._wait_for_workers()
         self._wait_until_ready(with_data)
 
@@ -230,10 +232,18 @@ class _Cluster:
                 # A coordinator repeats what the store said when it last refused to start, until it has asked.
                 why = agreement.mismatch(self._config)
                 self.refusal = why and f"The nodes run, but {why}."
+            elif time.monotonic() > self._began + _WITNESSES_S:
+                why = agreement.awaited_witnesses(self._config)
+                self.refusal = why and f"The nodes run, but {why}, or run `kinmul accept-loss`."
             return -1
         absent = ("down", "draining", "incompatible")
         joined = ({one["name"] for one in pool if one["state"] not in absent} for pool in pools)
         return len(set.intersection(*joined))
+
+    def _workers_folders(self) -> list[Path]:
+        if (external := self._config.external).ray_address:
+            return [*Path(external.ray_directory).glob("*")]
+        return [*self._directory.glob("worker-*/worker-*")]
 
     def _ready_file(self, node: Node) -> Path:
         return self._directory / node.name / "ready"
