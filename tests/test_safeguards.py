@@ -402,7 +402,13 @@ POLICIES = {
         "policies/lateness.py",
         "HUNG_S = 120.0",
         "HUNG_S = 1e9",
-        "test_hung_tile_tasks.py",
+        f"{HALF_ALIVE} cannot_do_without",
+    ),
+    "stuck workers share their places": (
+        "state.py",
+        "STUCK_TO_A_PLACE = 3",
+        "STUCK_TO_A_PLACE = 1",
+        f"{HALF_ALIVE} stuck_workers",
     ),
     "rest after an error": (
         "policies/troubles.py",

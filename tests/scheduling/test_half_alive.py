@@ -12,7 +12,7 @@ from kinmul.planning.plan import Request
 from kinmul.protocol.tasks import Fault, Multiply, Outcome
 from kinmul.scheduling.health import Health
 from kinmul.scheduling.job import JobScheduler
-from kinmul.scheduling.policies.lateness import HUNG_S
+from kinmul.scheduling.policies.lateness import HUNG_S, STUCK_S
 from kinmul.worker.peers import TRICKLE_TIMEOUTS
 from tests.scheduling.examples import cohort, pool
 from tests.scheduling.lasting import AILMENTS, CUTS, DISKS, FLAKY, LIES, RAISES, Lasting, simulate
@@ -91,12 +91,20 @@ def test_a_cut_off_worker_does_not_remake_its_own_tile_for_ever(ailment):
 @pytest.mark.parametrize("ailment", DISKS)
 def test_the_only_independent_machine_does_not_keep_every_check(ailment):
     for seed in range(6):
-        assert ends(Calm(seed, ailment, machines=3, each=8, sick=1, p=1, q=2, basis="lagrange"))
+        world = Calm(seed, ailment, machines=3, each=8, sick=1, p=1, q=2, basis="lagrange")
+        world.limit_s = STUCK_S
+        assert ends(world)
 
 
 @pytest.mark.parametrize("ailment", ["cut off", "cannot be fetched from"])
 def test_a_large_code_spares_as_many_cut_off_workers_as_it_tolerates(ailment):
     assert ends(Calm(0, ailment, machines=24, each=1, sick=8, p=4, q=4, basis="lagrange"))
+
+
+@BASES
+def test_stuck_workers_do_not_keep_all_of_a_tiles_places(basis):
+    for seed in 2, 4, 7:
+        assert ends(Calm(seed, "disk hangs", machines=8, each=1, sick=6, p=1, q=2, basis=basis))
 
 
 def nearly_all(seed, ailment, basis="lagrange"):

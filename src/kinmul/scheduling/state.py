@@ -26,6 +26,7 @@ from kinmul.scheduling.verdicts import Verdicts
 
 DEEPEST_QUEUE = 12  # products that are dealt to a thread at once
 LAST_WAVE = 2  # stripes for each thread
+STUCK_TO_A_PLACE = 3  # so a pool that is merely busy gets at most so many times the attempts
 STRIKES = 2  # failures at one kind of a stripe's tasks, after which a worker or a machine is asked last
 
 Listing = NDArray[np.int32]  # of stripes and their tiles; see `batching`
@@ -511,6 +512,12 @@ def _count(run: Run, stripes: int) -> None:
     else:
         run.slot.reviewing += stripes
         run.slot.reviewed += max(0, stripes)
+
+
+def places_taken(attempts: Iterable[Run]) -> int:
+    """Of the few that one task may have at once. Stuck workers share theirs, or they could take them all."""
+    stuck = [run.slot.stuck for run in attempts if run.slot.up and run.state is not RunState.DROPPED]
+    return stuck.count(False) + stuck.count(True) // STUCK_TO_A_PLACE
 
 
 def size_of(batches: Iterable[Stripe]) -> int:

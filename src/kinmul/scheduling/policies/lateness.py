@@ -14,6 +14,7 @@ SPREAD = 1.6  # times the median, at most. Many slow machines would otherwise se
 # store, and repeating their work would add to it. The rest must then be this many times later.
 # Each worker that has got through all its tasks speaks against such a cause, and allows one more to be late.
 LATE_SHARE, COMMON_CAUSE_FACTOR = 0.15, 8
+MOST_PATIENCE = 64  # each further attempt at a task gets twice the time, up to this factor in all
 HUNG_S = 120.0  # a worker can go on answering while its disk hangs
 STUCK_S = 15.0  # after which a late task puts its worker last in line for what others have failed at
 
@@ -80,7 +81,8 @@ class Lateness:
         idle = sum(
             [slot.warm and not (slot.queued or slot.reviewing or slot.outranked) for slot in state.slots]
         )
-        for slot in state.slots:
+        were_stuck = {slot for slot in state.slots if slot.stuck}
+        for slot in were_stuck:
             slot.stuck = False
         for run in runs:
             if run.since is None or state.now - run.since <= report_delay_s * (run.state is RunState.RUNNING):
@@ -100,9 +102,12 @@ class Lateness:
                     )
             elif run.state is RunState.RUNNING and age_s > self._limit_s(run) + report_delay_s:
                 rare = run.slot in late or len(late) < max(2, LATE_SHARE * len(state.slots)) + idle
-                if rare or age_s > COMMON_CAUSE_FACTOR * self._limit_s(run):
+                if rare or age_s > self._limit_s(run, COMMON_CAUSE_FACTOR):
                     late.add(run.slot)
                     self._give_up_on(run)
+        state.unsettled.update(
+            (run.stripe, None) for run in runs if run.slot.stuck and run.slot not in were_stuck
+        )
 
     def give_up_on_all(self, slot: Slot) -> None:
         """Silence has no common cause that repeating the work would add to, however many are silent."""
@@ -139,8 +144,9 @@ class Lateness:
             state.instructions.send.add(slot.name)  # sending its assignment again shows whether it is alive
             state.underfilled.update(dict.fromkeys(slot.group.present() if slot.group else ()))
 
-    def _limit_s(self, run: Run) -> float:
-        return (FACTOR * self._pace(run).usual_s * self._size(run) + SLACK_S) * 2.0 ** min(run.attempt, 6)
+    def _limit_s(self, run: Run, factor: float = 1) -> float:
+        patience = min(factor * 2.0**run.attempt, MOST_PATIENCE)
+        return (FACTOR * self._pace(run).usual_s * self._size(run) + SLACK_S) * patience
 
     def _size(self, run: Run) -> float:
         """How many ordinary products a task counts as: parity costs more, and a spare also has to check."""

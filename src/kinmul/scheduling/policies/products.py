@@ -27,6 +27,7 @@ from kinmul.scheduling.state import (
     Slot,
     SlotState,
     Stripe,
+    places_taken,
     size_of,
 )
 
@@ -292,7 +293,7 @@ class Products:
         return helps and excess <= sum(max(0, room(each)) for each in spares) and self._plan.systematic
 
     def _attempts(self, stripe: Stripe, point: int) -> int:
-        return sum(run.slot.up and run.state is not RunState.DROPPED for run in stripe.replies[point])
+        return places_taken(stripe.replies[point])
 
     def _substitute(self, stripe: Stripe, point: int) -> Slot | None:
         """Best is the prompt worker that would have it soonest, and so one that has the blocks already."""

@@ -14,7 +14,17 @@ from itertools import chain, islice
 from kinmul.planning.costs import connecting_s
 from kinmul.planning.pool import WorkerView
 from kinmul.protocol.tasks import Audit, Check, Decode, Source
-from kinmul.scheduling.state import Candidate, JobState, Run, RunState, Slot, Stripe, Tile, TileState
+from kinmul.scheduling.state import (
+    Candidate,
+    JobState,
+    Run,
+    RunState,
+    Slot,
+    Stripe,
+    Tile,
+    TileState,
+    places_taken,
+)
 from kinmul.scheduling.verdicts import Verdicts
 
 MOST_AT_ONCE = 4  # decoders of a tile, or checkers of one attempt at it, not counting workers that are down
@@ -92,7 +102,7 @@ class Tiles:
         makers = [candidate.maker for candidate in tile.candidates]
         decoders = [run for run in makers if sum(each.dependable for each in run.needs) >= self._plan.needed]
         more = stripe.hangs[Decode] * (not self._plan.systematic)
-        places = MOST_AT_ONCE + more - sum(run.slot.up for run in decoders)
+        places = MOST_AT_ONCE + more - places_taken(decoders)
         if any(run.available for run in makers) or places <= 0:
             return True
         wanted = 1 + more - sum(run.dependable for run in decoders)
@@ -175,7 +185,7 @@ class Tiles:
         more = stripe.hangs[Audit if candidate.failed_by else Check] * maker.available
         if not (more or candidate.failed_by) and _is_covered(candidate):
             return True
-        while sum(run.slot.up for run in candidate.reviews) < MOST_AT_ONCE + more:
+        while places_taken(candidate.reviews) < MOST_AT_ONCE + more:
             on_time = [run.slot for run in candidate.reviews if run.dependable]
             if not verdicts.could_be_settled_by(on_time):
                 slot = self._near(stripe, tile, candidate) or self._far(stripe, tile, candidate)
