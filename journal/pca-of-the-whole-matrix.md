@@ -62,3 +62,5 @@ The default PCA waited for one slow worker ([N1122](bugs/N1122-a-slow-keeper-slo
 
 The third copy is left out where it has no room, since refusing would end jobs that ran before. There, and with two slow keepers, lateness adds up: once a part has been waited for as long as it took to make, a stand-in makes it in the background.
 A request that was not needed is left to end. So a slow keeper gets no backlog, and a faulty one is caught although it always answers last.
+
+On six real workers, 6,000 x 3,000 took 1.6 s. With one worker slowed to a twentieth it took 1.8 to 2.3 s, in four runs with the same bits.

@@ -13,3 +13,6 @@ Both run the shipped scheduler with its timeouts. No promise states either figur
 
 **The spoilt chunk's test** undoes the confirmation on arrival. The usual path has `test_a_chunk_that_rots_before_an_upload_is_resumed…` in `tests/api/test_submissions.py`, which undoes nothing, and
 `test_a_chunk_that_is_spoilt_in_the_store_during_an_upload…` in `tests/client/test_failures.py`. Rot after a write was checked, within one run, has no possible fix at the completion: it may as well strike just after that has read the chunk. The scrub finds it.
+
+**Two unexplained slownesses** were listed with these, and stay unexplained. A span of markers waits long, but those jobs end with right answers (`tests/worker/test_marker_spans.py`).
+A store on many machines once took uploads at 55 MB/s for 100, and cannot be examined any more. Neither stood still.

@@ -6,3 +6,5 @@ Status: settled. Found by a reviewing model.
 
 **It does not happen in the third design.** All 1,000 workers of 125 machines were killed at once under two small jobs a second, and started again without their caches. The slowest of 132 jobs took 6.9 s, and none failed.
 Processes were killed; the machines and the other roles kept running. The first cause was never found, and no fix was made for it.
+
+**With every role killed,** on one overloaded machine with 48 workers, a small job was submitted each second from when the API answered. In three such power cuts the slowest of 90 jobs took 10.6 s.

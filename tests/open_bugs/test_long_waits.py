@@ -1,7 +1,10 @@
 """Jobs that wait far longer than they need to, and a user who takes all room."""
 
+import contextlib
+
 import pytest
 
+from kinmul.budgets import PATIENCE_S, Allocator, Ask, Room, Survey
 from kinmul.errors import Refused
 from kinmul.scheduling import fairness
 from tests.coordinator import test_vouchers
@@ -42,9 +45,9 @@ async def test_a_textbook_job_ends_on_two_machines_of_which_one_spoils_its_repor
 
 
 @open_bug("N1134")
-def test_a_job_does_not_wait_out_the_hung_disks_of_six_machines_of_eight():
+def test_a_job_does_not_wait_out_the_hung_disks_of_ten_machines_of_twelve():
     worlds = (
-        Calm(seed, "disk hangs", machines=8, each=1, sick=6, p=1, q=2, basis="grid") for seed in range(12)
+        Calm(seed, "disk hangs", machines=12, each=1, sick=10, p=2, q=2, basis="grid") for seed in range(100)
     )
     if not all(map(ends, worlds)):
         raise BugShows
@@ -65,4 +68,25 @@ async def test_without_a_quota_one_users_cohorts_leave_room_for_anothers(desk): 
 @open_bug("N1136")
 def test_a_jobs_last_tiles_reach_a_rack_of_one_worker():
     if textbook_tiles_in_one_rack("aaaab"):
+        raise BugShows
+
+
+@open_bug("N1138")
+async def test_later_cohorts_do_not_take_the_room_that_a_job_waits_for(desk):  # noqa: F811
+    ledger, cohort = desk.open(store_bytes=10_000), await desk.cohort()
+    earlier = await desk.job(cohort, size=5000, through=ledger)
+    assert await desk.claim(through=ledger)
+    await desk.job(cohort, size=7000, through=ledger)
+    assert not await desk.claim(through=ledger)
+    with contextlib.suppress(Refused):
+        await ledger.cohorts.begin("bob", "later", 1, 1, 3000)
+    await ledger.jobs.cancel("ann", earlier.id)
+    if not await desk.claim(through=ledger):
+        raise BugShows
+
+
+@open_bug("N1138")
+def test_of_two_answers_that_fill_a_store_of_unknown_size_one_makes_way():
+    asks = [Ask(job, wants=600, accepted_at=0, has=500, stopped=True) for job in "ab"]
+    if not Allocator(Survey(Room(free=0), PATIENCE_S, asks)).grant_by_restarting(asks):
         raise BugShows
