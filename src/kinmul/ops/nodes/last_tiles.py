@@ -12,7 +12,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from kinmul.config import Config
-from kinmul.errors import KinmulError
+from kinmul.errors import Corrupt, KinmulError
 from kinmul.integrity import claims
 from kinmul.protocol.tiles import Copy
 from kinmul.store import keys
@@ -64,8 +64,8 @@ async def _archive_tile(store: Store, copier: Copier, job: str, digest: str) -> 
     """Tries until the store has the tile. False if the store is full or the file is damaged."""
     while True:
         with contextlib.suppress(KinmulError):
-            if await store.has(keys.table_tile(job, digest)):
-                return True
+            with contextlib.suppress(Corrupt):  # absent, or left damaged by a write that was never checked
+                return bool(await store.get_checked(keys.table_tile(job, digest), digest))
             answer = await copier.answer(Copy(((job, digest, 0),), True))
             if answer.stored or answer.lacking or answer.no_room:
                 return bool(answer.stored)
