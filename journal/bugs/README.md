@@ -8,7 +8,6 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | | bug | found by |
 | --- | --- | --- |
 | N161 | [Without TLS, whoever takes a stopped node's port hears signed requests](N161-an-impostor-hears-signed-requests.md) | a reviewing model |
-| R11 | [An append to a million people was not done after two minutes](R11-a-slow-append-to-a-million.md) | a run on 1,000 workers |
 | N727 | [If samples are numbered, `keep` or `train` can take a copy of `pairs.unrelated()`, such as `sorted(...)`, for IDs](N727-copied-rows-are-read-as-ids.md) | a testing model |
 | N761 | [PC-Relate can list strangers of a minority ancestry if most samples lack many of their markers; `--geno` avoids it](N761-markers-that-most-samples-lack.md) | simulation |
 | N911 | [After all store nodes were down, one that does not return stops the replicated store](N911-the-store-waits-for-a-dead-node.md) | a testing model |
@@ -22,11 +21,13 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1135 | [Unless the operator sets a quota, one user can fill the store](N1135-one-user-can-fill-the-store.md) | a reviewing model |
 | N1136 | [If the other racks have only a worker or two, a job may not be done until the store is back](N1136-last-tiles-stay-in-one-rack.md) | a testing model |
 | N1168 | [A ledger that goes back to a very recent snapshot can lose audit entries of reads unnoticed](N1168-the-last-reads-can-leave-the-audit-log.md) | a reviewing model |
+| N1138 | [A job waits until something is deleted if later uploads take its room, or if jobs together fill an S3 of unknown size](N1138-a-job-waits-for-room-until-something-is-deleted.md) | a reviewing model |
 
 ## Settled
 
 | | bug | found by |
 | --- | --- | --- |
+| R11 | [An append to a million people was not done after two minutes](R11-a-slow-append-to-a-million.md) | a run on 1,000 workers |
 | R21 | [A blank block of the ledger can still go unseen for a time](R21-blank-blocks-that-are-not-seen.md) | a testing model |
 | N942 | [A blank block in a ledger disk's commit log loses confirmed changes without an error](N942-a-blank-commit-log.md) | a testing model |
 | W1 | [A heading in a `.fam` shifts every ID](W1-heading-in-a-fam.md) | a reviewing model |
@@ -488,3 +489,5 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1165 | [A call that waits for a comparison blames the ledger's silence](N1165-a-held-up-call-blames-the-ledger.md) | a testing model |
 | N1166 | [Ledger, store and witnesses that all go back to one moment answer as if current](N1166-all-disks-go-back-together.md) | a reviewing model |
 | N1167 | [A thawed former primary takes the ledger's lock without an election](N1167-a-thawed-primary-takes-a-free-lock.md) | a reviewing model |
+| N1131 | [A leaving node takes one readable byte for an archived tile](N1131-a-leaving-node-trusts-one-byte.md) | a testing model |
+| N1139 | [Workers of several machines hang, and a tile waits for two minutes](N1139-stuck-workers-keep-all-places.md) | a reviewing model |
