@@ -60,6 +60,29 @@ Merged files of 3, 10 and 100 people with 3% or 20% of their 0/0 calls written w
 
 A gVCF's uncalled blocks are refused. Reading END would need INFO in three decoders, and a real gVCF has `<NON_REF>` beside every ALT, so it needs converting anyway.
 
+## Larger files
+
+The limit of 20 samples came from unrelated people on an array. Genomes have more rare variants, and a family has fewer founders than samples (N1000).
+Here is the mean change in a great-grandchild's kinship of 0.0625 over five draws, for BOLT-LMM's people and for simulated genomes of 100,000 sites:
+
+| samples | 21 | 30 | 50 | 100 | 300 | 24 | 40 | 60 | 150 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| founders | 21 | 30 | 50 | 100 | 300 | 2 | 4 | 12 | 40 |
+| array | -0.001 | 0.002 | 0.000 | 0.000 | 0.000 | -0.039 | -0.022 | -0.003 | 0.001 |
+| genomes | -0.007 | -0.003 | -0.002 | 0.000 | 0.000 | -0.043 | -0.028 | -0.008 | -0.002 |
+
+| option | verdict |
+| --- | --- |
+| refuse every VCF that has a carrier at each site | no: that is every reference panel, and the error there is nil |
+| raise the limit | not enough: in a family nobody has a variant alone, so Chao's estimator sees nothing |
+| count copies in founders' haplotypes | chosen. With h haplotypes, a file's own frequencies predict 1/h fewer heterozygous calls than it has, so no pedigree is needed. A backcross is exempt, since no variant is in two haplotypes |
+| refuse only if over 1% of the heterozygous calls are at stake, by the file's own singletons and by the other cohort's calls | chosen for over 100 samples. It recognised all five draws of each column above with a change over 0.002, and none of the 90 typed files |
+| the same for 21 to 100 samples | wrong: [a random road](random-roads.md) with 30 people passed, and two pairs changed sides of `--min`. Such a VCF now always needs `--absent` |
+
+A typed family that was filtered by its own allele frequencies is refused too. Its markers depend on its genotypes in the same way.
+
 ## What is not found
 
-A jointly called file of over 20 samples is not refused, even if they are one family.
+- A `.bed` or `.pgen` of over 500 samples is not judged, since counting it would slow the main job.
+- A joint file of over 20 samples that keeps many rejected candidates as 0/0 looks like a typed one.
+- So does a file of variant sites if neither it nor the other cohort says which allele is the reference.

@@ -24,7 +24,7 @@ Anything else is not found, or refused. A table goes by position only if it has 
 | | always IDs | landed, and wrong: after `sort_values`, beside a plain array, 3,518 pairs for 1 |
 | | IDs if they cover the cohort's, positions if they ascend and cannot be its IDs, and else refused | chosen |
 | `train=pairs.unrelated()` | return IDs | no: programs index arrays with the rows |
-| | a list of rows that remembers whose they are | chosen. A plain copy forgets, and is refused only if it has a 0 that is nobody's ID |
+| | a list of rows that remembers whose they are | chosen. A plain copy forgets, so integers that could be rows or IDs are refused. Refusing only a 0 that is nobody's ID was too little (N727) |
 | a person's two samples, told apart by SID | paste the SID onto the IID | no: a later list of withdrawn people would miss them |
 | | a column SID in every result | a new format for every file. Lists go by SID, and the refusal of the duplicates names it |
 

@@ -1,11 +1,14 @@
 # N727: If samples are numbered, `keep` or `train` can take a copy of `pairs.unrelated()`, such as `sorted(...)`, for IDs
 
-Status: open. Found by a testing model.
+Status: fixed. Found by a testing model.
 
-**How it showed.** With the IDs 1 to n, `keep=sorted(pairs.unrelated())` takes each person's predecessor, unless the set has row 0.
+**How it showed.** With the IDs 1 to n, `keep=sorted(pairs.unrelated())` took each person's predecessor, unless the set had row 0.
 
 **Cause.** The rows of N713 remember whose they are, but a plain list of them does not, and integers are IDs.
 
-**What is left to try.** Refuse integers if they could be either rows or IDs, and ask for texts. Until then, pass the list itself, or the file of `save_unrelated`.
+**Fix.** Integers are refused if they could all be row numbers, now or before a filter, and would then mean other people. Texts are IDs, and so is a Series called IID.
+Integers that each remember their row were considered, but `np.array` forgets those too.
 
-**Test.** `tests/open_bugs/test_copied_rows.py`.
+**Cost.** A program that gives small numbered IDs as integers must give them as texts.
+
+**Test.** `test_a_copy_of_an_unrelated_set_is_not_taken_for_ids` and the two after it, in `tests/genotypes/test_identity.py`.

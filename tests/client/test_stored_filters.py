@@ -179,6 +179,16 @@ def test_a_merged_file_that_was_stored_unasked_is_refused(user, tmp_path, monkey
         kinmul.kinship(stored, missing="pairwise", client=client)
 
 
+@pytest.mark.parametrize("order", [1, -1], ids=["files first", "stored first"])
+def test_a_result_is_reused_between_filtered_files_and_the_same_filter_of_their_cohort(user, files, order):
+    client = user("ann")
+    sides = files[0], client.upload(files[0], missing="pairwise")
+    for side, is_reused in zip(sides[::order], (False, True), strict=True):
+        job = kinmul.kinship(side, maf=0.2, missing="pairwise", client=client, detach=True)
+        job.result()
+        assert job.status().reused == is_reused
+
+
 def test_the_command_line_filters_stored_cohorts(user, files, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     client = user("ann")

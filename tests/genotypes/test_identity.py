@@ -11,15 +11,17 @@ import xarray as xr
 
 import kinmul
 from kinmul.client import pca
+from kinmul.client.export import kin0
 from kinmul.client.export.pcs import GivenComponents
 from kinmul.data.cohorts.identity import RowNumbers
 from kinmul.data.cohorts.name_lists import find_samples, listed_in
 from kinmul.data.cohorts.sources import open_source
+from kinmul.data.formats import pgen_records
 from kinmul.data.labels import SourceLabels
 from kinmul.errors import Refused
 from kinmul.protocol import models
 from tests.genotypes.storing import Stored
-from tests.genotypes.writers import study, write
+from tests.genotypes.writers import codes, study, write
 
 IIDS, FIDS = ["12", "3", "40", "7"], ["a", "a", "b", "c"]
 SCORES = np.array([[0.5, 1.5], [0.25, 2.5], [0.125, 3.5], [0.75, 4.5]])
@@ -174,3 +176,68 @@ def test_a_list_with_sids_names_one_of_a_persons_samples(tmp_path):
         open_source(stored._open("refuse"), remove=tmp_path / "list")
     with pytest.raises(Refused, match="by its SID"):
         found(tmp_path, listed, replace(labels, sids=None))
+
+
+def with_sids(data, path, *, families=False):
+    """Each numbered person has the samples 1 and 2."""
+    lines = [f"{'york ' * families}{int(iid[1:]) // 2 + 1} {int(iid[1:]) % 2 + 1}\n" for iid in data.samples]
+    write(data, path).with_suffix(".psam").write_text(f"#{'FID ' * families}IID SID\n{''.join(lines)}")
+    return path
+
+
+def test_sids_count_also_if_pgenlib_reads_the_file(tmp_path, monkeypatch):
+    monkeypatch.setattr(pgen_records, "decodable", lambda *_: None)
+    path = with_sids(data := study(4, 30), tmp_path / "a.pgen")
+    (listed := tmp_path / "list").write_text("#IID SID\n1 2\n2 1\n")
+    assert np.array_equal(codes(open_source(path, keep=listed)), data.calls[1:3])
+
+
+def test_the_files_of_a_pattern_must_have_their_sids_in_one_order(tmp_path):
+    data = study(4, 30)
+    with_sids(data.take(columns=slice(15)), tmp_path / "chr1.pgen")
+    with_sids(data.take([1, 0, 2, 3], slice(15, None)), tmp_path / "chr2.pgen")
+    (listed := tmp_path / "list").write_text("#IID SID\n1 2\n2 1\n")
+    with pytest.raises(Refused, match="SIDs of the files before it"):
+        open_source(tmp_path / "chr*.pgen", keep=listed)
+
+
+@pytest.mark.parametrize("families", [False, True])
+def test_a_report_tells_a_persons_samples_apart_and_so_do_lines_cut_from_it(tmp_path, families):
+    path = with_sids(study(60, 150), tmp_path / "york.pgen", families=families)
+    kinmul.qc(path, allow_duplicate_ids=True).save(tmp_path / "york")
+    heading, *lines = (tmp_path / "york.het").read_text().splitlines()
+    assert "IID\tSID\tO(HOM)" in heading
+    labels = open_source(path, allow_duplicate_ids=True).labels
+    for rows in [23], [22, 23]:
+        assert found(tmp_path, "\n".join(lines[row] for row in rows), labels) == (rows, 0)
+
+
+def test_an_unrelated_set_is_not_listed_if_one_id_is_both_in_it_and_left_out(tmp_path):
+    pairs = SimpleNamespace(ids=[SourceLabels(["ann", "ann", "bob"])], shape=(3, 3))
+    with pytest.raises(Refused, match="cannot be listed by ID"):
+        kin0.save_samples(pairs, [0, 2], tmp_path / "keep.txt")
+    assert not list(tmp_path.iterdir())
+
+
+@pytest.mark.parametrize("copy", [sorted, set, np.array, pd.Series, lambda rows: rows[:2]])
+def test_a_copy_of_an_unrelated_set_is_not_taken_for_ids(copy):
+    labels = SourceLabels(["1", "2", "3", "4"])
+    with pytest.raises(Refused, match="could be either"):
+        find_samples(listed_in(copy(RowNumbers([1, 3], labels))), labels, "keep", "york")
+
+
+def test_nor_is_it_in_a_cohort_that_a_filter_has_made_smaller():
+    steps = [{"step": "read", "value": None, "samples": 6, "markers": 9, "counts": {}}]
+    cohort = SimpleNamespace(shape=(3, 9), labels=lambda: models.Labels(samples=["4", "5", "6"], steps=steps))
+    cohort.info = SimpleNamespace(source="york.bed")
+    with pytest.raises(Refused, match="could be either"):
+        pca._training_rows(cohort, listed_in([4, 5]), None)
+
+
+@pytest.mark.parametrize(
+    ("first", "given"),
+    [(0, [1, 3]), (1, [2, 4]), (1000, [1001, 1003]), (-1, ["0", "2"]), (-1, pd.Series([0, 2], name="IID"))],
+)
+def test_numbers_that_can_only_mean_ids_are_ids(first, given):
+    labels = SourceLabels([str(first + row) for row in range(4)])
+    assert find_samples(listed_in(given), labels, "keep", "york") == ([1, 3], 0)

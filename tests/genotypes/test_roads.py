@@ -161,6 +161,13 @@ def test_a_frame_of_people_needs_no_positions():
     assert open_source(frame, autosomes=True).markers == 1100
 
 
+def test_a_frames_level_of_names_serves_lists_and_alignment(panel):
+    levels = pd.MultiIndex.from_tuples(MARKERS, names=["SNP", "CHR", "POS", "COUNTED", "ALT"])
+    frame = pd.DataFrame(ALL.calls[:30], columns=levels)
+    assert open_source(frame, exclude=NAMES[:100]).markers == SITES - 100
+    assert_true(open_inputs(panel, frame.iloc[:, ::-1], align=True)[1], slice(30), range(SITES))
+
+
 def test_a_merged_file_with_rejected_candidates_is_refused_or_filled(tmp_path):
     written = np.random.default_rng(2).random(ALL.calls.shape) < np.where(DIFFICULT, 0.6, 0.03)
     path = write(replace(ALL, calls=np.where((ALL.calls > 0) | written, ALL.calls, 3)), tmp_path / "all.vcf")

@@ -47,6 +47,22 @@ def variant_sites(data):
     return data.take(columns=data.calls.any(axis=0))
 
 
+def as_plink_1(data, *, from_ped=True):
+    """It counts the rarer allele, and from a .ped calls it 0 if nobody has it. Also the swapped names."""
+    markers, swapped = [], []
+    for marker, p in zip(data.markers, data.calls.mean(axis=0) / 2, strict=True):
+        counted, other = (marker.other, marker.counted) if p > 0.5 else marker[3:]
+        markers.append(marker._replace(counted="0" if from_ped and not p % 1 else counted, other=other))
+        swapped += [marker.name] if p > 0.5 else []
+    return replace(counting_other_alleles(data, swapped), markers=markers), swapped
+
+
+def counting_other_alleles(data, names):
+    """Its calls, but not its labels, are changed at the markers with these names."""
+    swapped = np.isin([marker.name for marker in data.markers], names)
+    return replace(data, calls=np.where(swapped, np.array([2, 1, 0, 3], np.uint8)[data.calls], data.calls))
+
+
 def codes(source):
     return np.vstack([unpack(source.packed(*span), source.markers) for span in source.spans()])
 

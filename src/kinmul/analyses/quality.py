@@ -85,6 +85,8 @@ def _of_samples(
     expected_hets = np.where(called, heterozygosity[varying].sum() - of_varying[:, WEIGHED] * _UNIT, 0)
     ids: Report = {"FID": source.labels.families} if source.labels.families else {}
     ids["IID"] = source.labels.samples or list(map(str, range(source.samples)))
+    if source.labels.sids and len(set(ids["IID"])) < source.samples:
+        ids["SID"] = source.labels.sids
     return {
         "smiss": ids | _missing(missed, source.markers - ~males * (kinds == Y).sum()),
         "het": ids

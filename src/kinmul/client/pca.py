@@ -22,7 +22,7 @@ from kinmul.data.cohorts.identity import rows_in_table
 from kinmul.data.cohorts.name_lists import find_samples, listed_in, mostly_not_found, read_lists
 from kinmul.data.cohorts.reading import Missing, NameList, Names, Reading, ReadingOptions, with_options
 from kinmul.data.formats import per_sample
-from kinmul.data.labels import APPEND, SourceLabels
+from kinmul.data.labels import SourceLabels, Step
 from kinmul.data.tallies import MISSED
 from kinmul.errors import Refused
 from kinmul.planning.plan import Scheme
@@ -184,8 +184,8 @@ def with_calls(cohort: Cohort, rows: list[int]) -> list[int]:
 
 def _training_rows(cohort: Cohort, chosen: NameList | Training, monitor: Monitor) -> NDArray[np.integer]:
     stored = cohort.labels()
-    has_grown = any(step.step == APPEND for step in stored.steps)
-    labels, count = SourceLabels(stored.samples, stored.families, zero_is_unknown=has_grown), cohort.shape[0]
+    steps = [Step(**step.model_dump()) for step in stored.steps]
+    labels, count = SourceLabels(stored.samples, stored.families).with_history(steps), cohort.shape[0]
     if not isinstance(chosen, NameList):
         ids, flags, _ = per_sample.read(chosen)
         if flags.ndim != 1 or not (ids.samples or len(flags) == count):

@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Callable, Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cache, partial
 from itertools import chain
 from typing import NamedTuple
@@ -73,6 +73,13 @@ class SourceLabels:
     pedigree: str | None = None  # a letter for each sample, unless all would be U
     sids: Sequence[str] | None = None  # a .psam's, which tell one person's samples apart. They are not stored
     zero_is_unknown: bool = False  # the FID 0 may stand for none, as after an append, and so fits any other
+    most_rows: int = 0  # how many samples it had before any filter, if that is known
+
+    def with_history(self, steps: Sequence["Step"]) -> "SourceLabels":
+        """Adds what a cohort's steps say about the meaning of an ID."""
+        has_grown = any(step.step == APPEND for step in steps)
+        most_rows = max((step.samples for step in steps), default=0)
+        return replace(self, zero_is_unknown=has_grown, most_rows=most_rows)
 
     def iid(self, row: int) -> str:
         """A sample without an ID goes by its row."""

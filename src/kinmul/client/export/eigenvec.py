@@ -19,9 +19,9 @@ from kinmul.client.export.destinations import check_file, open_text, sidecar, to
 from kinmul.data.cohorts.pairing import pair
 from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.source import Source
-from kinmul.data.cohorts.variant_sites import PREDICTORS
+from kinmul.data.cohorts.variant_sites import PREDICTORS, VARIANT_SITES
 from kinmul.data.cohorts.view import Numbers, View
-from kinmul.data.labels import Marker, SourceLabels, Step, refuse_control_characters
+from kinmul.data.labels import ABSENT, Marker, SourceLabels, Step, refuse_control_characters
 from kinmul.data.packing import pack
 from kinmul.data.tallies import Weights
 from kinmul.data.text import position_of, read_text
@@ -51,11 +51,13 @@ class Loadings:
             files=(self.name,),
             steps=self.steps,
         )
-        described = {name: getattr(held, name) for name in ("name", "labels", "files", "steps")}
+        described = {name: getattr(held, name) for name in ("name", "labels", "files")}
+        # A projection needs no other sites than those of the loadings, however those were chosen.
+        described["steps"] = tuple(step for step in self.steps if step.step not in (ABSENT, VARIANT_SITES))
         panel = View.of(_Panel(unfolded(self.numbers[:, 0])), np.arange(PREDICTORS), **described)
         matched, cohort = pair(panel, cohort, reading, a_is_fixed=True)
         if matched is not panel:
-            held = held.take(cast(View, matched).columns.tolist()).noting(matched.steps[len(held.steps) :])
+            held = held.take(cast(View, matched).columns.tolist()).noting(matched.steps[len(panel.steps) :])
         return held, cohort
 
 

@@ -14,17 +14,20 @@ import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.data.cohorts import variant_sites
-from kinmul.data.cohorts.alignment import Alignment, align_markers, could_be_same
+from kinmul.data.cohorts.alignment import FEW, Alignment, align_markers, could_be_same, either_is_few
 from kinmul.data.cohorts.name_lists import marker_names
 from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.source import Source
 from kinmul.data.cohorts.variant_sites import (
     EVIDENCE,
-    FEW,
+    MANY,
+    MOST_LOST,
+    SMALL_STUDY,
     UNCALLED_BLOCKS,
     VARIANT_SITES,
     Counts,
     gaps_replace_zeros,
+    is_from_caller,
     samples_without_zeros,
 )
 from kinmul.data.labels import ABSENT, APPEND, MOST_NOTES, Marker, naming, places, recorded_autosomes
@@ -34,7 +37,6 @@ from kinmul.errors import Refused
 _SOME = "samples_without_ref_calls"  # in a report, if other samples have them
 _FILLED = "absent_calls_taken_for_ref"
 _JUDGED_SINGLY = 3  # samples with many gaps. So few hardly predict each other's 0/0 calls
-_MOST_LOST = 0.01  # of a person's variants, while her 0/0 sites stay. That moves a kinship by about 0.002
 
 
 def settle_calls(source: Source, reading: Reading) -> Source:
@@ -53,7 +55,7 @@ def settle_calls(source: Source, reading: Reading) -> Source:
             f"--absent ref needs to know the reference allele, and {source.name} does not name it; fill in "
             "its 0/0 calls and sites yourself, or give its VCF",
         )
-    if not (gaps.any() or (lacking.all() and _is_from_caller(source))):
+    if not (gaps.any() or (lacking.all() and is_from_caller(source))):
         return source
     if reading.absent is None:
         who = ""
@@ -76,7 +78,7 @@ def _needs_counting(source: Source, reading: Reading) -> bool:
     if not _names_alleles(source):
         return reading.absent == "ref"
     may_pass = reading.missing != "refuse" or reading.absent or reading.drops_missing_calls
-    if may_pass or _is_from_caller(source):
+    if may_pass or is_from_caller(source):
         return True
     # Any gap will be refused as a missing call. The first chunk may give that refusal a better reason.
     return bool(samples_without_zeros(_count_samples(source, [next(source.spans())])).any())
@@ -90,7 +92,7 @@ def _merged_with_rejected_sites(source: Source, counts: Counts, reading: Reading
     zeros, ones, twos, _ = counts.sum(axis=0)
     if (
         reading.absent
-        and _is_from_caller(source)
+        and is_from_caller(source)
         and suspects.all()
         and 2 * zeros < min(2 * ones, ones + twos)
     ):
@@ -128,7 +130,7 @@ def settle_sites(
     Also returns their alignment, if it has found that on the way.
     """
     doubtful = any(
-        side.samples <= FEW or _meaning(side, reading) == "ref" or _has_step(side, VARIANT_SITES)
+        side.samples <= MANY or _meaning(side, reading) == "ref" or _has_step(side, VARIANT_SITES)
         for side in (a, b)
     )
     if not (doubtful and a.labels.markers and b.labels.markers):
@@ -136,7 +138,8 @@ def settle_sites(
     if not (_names_alleles(a) and _names_alleles(b)):
         _refuse_beside_frame(*((a, b) if _names_alleles(a) else (b, a)), reading)
         return a, b, None
-    found = align_markers(_markers(a), _markers(b), autosomes=recorded_autosomes(a.steps + b.steps))
+    autosomes = recorded_autosomes(a.steps + b.steps)
+    found = align_markers(_markers(a), _markers(b), autosomes=autosomes, of_few=either_is_few(a, b))
     if not found.a_columns:  # aligning refuses that
         return a, b, found
     turned = replace(found, a_columns=found.b_columns, b_columns=found.a_columns)
@@ -157,7 +160,7 @@ def _lacks_sites(side: Source, other: Source, found: Alignment, reading: Reading
     if _is_known_to_lack_sites(side):
         return True
     has_all = len(found.b_columns) == other.markers
-    return not has_all and side.samples <= FEW and variant_sites.lacks_sites(side, other, found)
+    return not has_all and side.samples <= MANY and variant_sites.lacks_sites(side, other, found)
 
 
 def _is_known_to_lack_sites(side: Source) -> bool:
@@ -167,7 +170,7 @@ def _is_known_to_lack_sites(side: Source) -> bool:
 
 def _could_be_meant(side: Source, other: Source) -> bool:
     """If neither cohort shows that it lacks sites, --absent ref goes to any that could."""
-    if not _is_from_caller(side) or side.samples > max(FEW, other.samples):
+    if not is_from_caller(side) or side.samples > max(FEW, other.samples):
         return False
     return bool(variant_sites.copies(side.count_codes()).all())
 
@@ -180,13 +183,15 @@ def _with_absent_sites(side: Source, other: Source, found: Alignment, reading: R
     if not absent:
         return side
     if _meaning(side, reading) is None:
+        if side.samples > SMALL_STUDY and not _would_be_missed(side, other, absent):
+            return side
         raise _ambiguous(
             f"{side.name} lacks {len(absent):,} markers of {other.name}, and has next to none at which all "
             "its samples are 0/0",
             with_gaps=False,
         )
     if _has_batches_of_unknown_sites(side):
-        if side.steps[0].samples > FEW:
+        if not (_began_with_few_founders(side) and _would_be_missed(side, other, absent)):
             return side
         raise _grown_from_few(side)
     if _has_step(side, UNCALLED_BLOCKS) or counts[variant_sites.blocks(_markers(side)), MISSING].any():
@@ -246,14 +251,33 @@ def _has_batches_of_unknown_sites(side: Source) -> bool:
 
 def _refuse_too_few_sites(fixed: Source, other: Source, reading: Reading) -> None:
     """A few people's variant sites are no fair choice of markers for anybody who joins them."""
-    if fixed.steps[0].samples <= FEW and _absent_markers(fixed, other, reading)[0]:
+    absent = _began_with_few_founders(fixed) and _absent_markers(fixed, other, reading)[0]
+    if absent and _would_be_missed(fixed, other, absent):
         raise _grown_from_few(fixed)
 
 
+def _began_with_few_founders(side: Source) -> bool:
+    """For a cohort of variant sites: whether others may well have many variants that it lacks."""
+    if side.steps[0].samples <= FEW or _has_step(side, VARIANT_SITES):
+        return True
+    return side.samples <= MANY and variant_sites.is_cut_off(side, side.count_codes())
+
+
+def _would_be_missed(side: Source, other: Source, absent: list[int]) -> bool:
+    """Whether leaving out these columns of the other cohort, which `side` lacks, could move a kinship."""
+    if min(side.samples, side.steps[0].samples) <= FEW:
+        return True
+    heterozygous = variant_sites.predictors(other).count_codes()[:, 1]
+    return bool(heterozygous[absent].sum() > MOST_LOST * heterozygous.sum())
+
+
 def _refuse_beside_frame(side: Source, frame: Source, reading: Reading) -> None:
-    if not (_is_known_to_lack_sites(side) and side.samples <= FEW) or _meaning(side, reading) == "missing":
+    if not _is_known_to_lack_sites(side) or _meaning(side, reading) == "missing":
         return
-    if not {marker.name for marker in _markers(frame)} <= {marker.name for marker in _markers(side)}:
+    listed = {marker.name for marker in _markers(side)}
+    absent = [at for at, marker in enumerate(_markers(frame)) if marker.name not in listed]
+    is_small = side.samples <= FEW or _began_with_few_founders(side)
+    if absent and is_small and _would_be_missed(side, frame, absent):
         raise Refused(
             "bad-input",
             f"{side.name} holds only variant sites, and {frame.name} does not say which allele of the others "
@@ -283,7 +307,7 @@ def _refuse_part_of_genome(
 
 def _refuse_lost_variants(side: Source, other: Source, lost: int, kept: int) -> None:
     by_name = side.report.keys() & {"dropped_not_extracted", "dropped_excluded"}
-    if by_name and lost > _MOST_LOST * kept:
+    if by_name and lost > MOST_LOST * kept:
         raise Refused(
             "bad-input",
             f"--extract or --exclude drops {lost:,} variants of {side.name} that it keeps in {other.name}, "
@@ -367,7 +391,3 @@ def _markers(source: Source) -> list[Marker]:
 
 def _names_alleles(source: Source) -> bool:
     return bool(source.labels.markers and source.labels.markers[0].counted)
-
-
-def _is_from_caller(source: Source) -> bool:
-    return any(name.endswith(variant_sites.FROM_CALLERS) for name in source.files)

@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from functools import lru_cache
-from itertools import chain, count
+from itertools import chain, count, product
 from typing import Literal
 
 import numpy as np
@@ -28,6 +28,8 @@ from kinmul.errors import Refused
 
 Relation = Literal["same", "swapped", "flipped", "flipped_and_swapped", "ambiguous"]
 
+FEW = 20  # samples. What a file of so few says of a marker depends much on each one's genotype
+_ODD_RECORDS = 10  # fewer of a kind do not show that PLINK 1 wrote the file, and move no kinship
 _COMPLEMENT = {"A": "T", "C": "G", "G": "C", "T": "A", UNKNOWN_ALLELE: UNKNOWN_ALLELE}
 _MOST_IN_OTHER_ORDER = 0.25  # of the markers that a frame shares with a file
 _MOST_AT_ONE_POSITION = 32  # more have no real position, and comparing them all would take quadratic time
@@ -69,7 +71,8 @@ def match(
         _refuse_other_orders(a.labels.markers, b.labels.markers, known)
     if not align:
         return a, _in_order(a, b, left, right)
-    found = found or align_markers(left, right, autosomes=recorded_autosomes(a.steps + b.steps))
+    autosomes = recorded_autosomes(a.steps + b.steps)
+    found = found or align_markers(left, right, autosomes=autosomes, of_few=either_is_few(a, b))
     _refuse_loss(a, b, found, Reading(allow_marker_loss=allow_marker_loss))
     a, b = (
         a.take(found.a_columns).after("align", b.origin, found.a_report),
@@ -78,10 +81,23 @@ def match(
     return a, replace(b, labels=replace(b.labels, markers=a.labels.markers))
 
 
+def either_is_few(a: Source, b: Source) -> bool:
+    """Whether either came from a file of a few samples, whatever was filtered or appended since."""
+    return any(side.files and side.steps and side.steps[0].samples <= FEW for side in (a, b))
+
+
 def align_markers(
-    a: Sequence[Marker], b: Sequence[Marker], *, same_set: bool = False, autosomes: int | None = None
+    a: Sequence[Marker],
+    b: Sequence[Marker],
+    *,
+    same_set: bool = False,
+    autosomes: int | None = None,
+    of_few: bool = False,
 ) -> Alignment:
-    """`same_set` is for lists that must match in full. There a position does for a marker without a name."""
+    """`same_set` is for lists that must match in full. There a position does for a marker without a name.
+
+    `of_few` says that one list is of a few samples, whose indels are therefore kept all or none.
+    """
     firsts: dict[tuple[str, int | str], int] = {}  # a place is numbered by its first marker, of A and then B
     numbers = map(firsts.setdefault, chain(*places(a, b, autosomes=autosomes)), count())
     of_a, of_b = np.split(np.fromiter(numbers, np.int64), [len(a)])
@@ -102,9 +118,18 @@ def align_markers(
     for side, (markers, numbered) in enumerate(((a, of_a), (b, of_b))):
         for column in np.flatnonzero(unsettled[numbered]).tolist():
             at[numbered[column]][side][column] = markers[column]
+    alike = [number for number, place in at.items() if of_few and _has_one_allele(*place)]
+    for number in alike if len(alike) >= _ODD_RECORDS else ():
+        (i,), (j,) = at.pop(number)
+        partners[i], relations[i] = j, "same"
     for left, right in at.values():
         for i, j, how in _pair_off(left, right, dropped, same_set):
             partners[i], relations[i] = j, how
+    if of_few and sum(_is_doubtful_indel(*place) for place in at.values()) >= _ODD_RECORDS:
+        indels = [i for i in np.flatnonzero(partners >= 0).tolist() if _is_indel(a[i])]
+        partners[indels] = -1
+        for report in dropped:
+            report += Counter(dropped_ambiguous=len(indels))
     shared = np.flatnonzero(partners >= 0)
     corrected = Counter(relations[shared].tolist())
     del corrected["same"]
@@ -120,6 +145,34 @@ def align_markers(
 def could_be_same(a: Marker, b: Marker) -> bool:
     """Whether two markers at one place may be one variant, perhaps swapped or on the other strand."""
     return _relate_written(a.counted, a.other, b.counted, b.other) is not None
+
+
+def _has_one_allele(a: dict[int, Marker], b: dict[int, Marker]) -> bool:
+    """Whether PLINK 1 has found everybody in both files homozygous for the same base at one position."""
+    if len(a) != 1 or len(b) != 1:
+        return False
+    (x,), (y,) = a.values(), b.values()
+    return x.counted == y.counted == "0" and x.position > 0 and x.other == y.other in ("A", "C", "G", "T")
+
+
+def _is_doubtful_indel(a: dict[int, Marker], b: dict[int, Marker]) -> bool:
+    """Whether an indel at one position is lost because an allele is unnamed, or the two are swapped.
+
+    PLINK 1 names only the alleles that it has seen, the rarer first. So one person's homozygous indels are
+    lost in these ways, and the rest would make her look like anybody's relative.
+    """
+    if max(len(a), len(b)) > _MOST_AT_ONE_POSITION:
+        return False
+    return any(
+        UNKNOWN_ALLELE in (*x.alleles, *y.alleles) or x.alleles == y.alleles[::-1]
+        for x, y in product(a.values(), b.values())
+        if _is_indel(x) or _is_indel(y)
+    )
+
+
+def _is_indel(marker: Marker) -> bool:
+    counted, other = marker.alleles
+    return len(counted) != len(other)
 
 
 def _pair_off(

@@ -4,7 +4,10 @@ from collections import Counter
 from collections.abc import Hashable, Iterator, Sequence
 from operator import itemgetter
 
-from kinmul.data.labels import UNNAMED, Marker, SourceLabels, spelling
+from kinmul.data.cohorts.alignment import FEW
+from kinmul.data.cohorts.source import Source
+from kinmul.data.labels import UNNAMED, Marker, SourceLabels, recorded_autosomes, spelling
+from kinmul.data.packing import MISSING
 from kinmul.errors import Refused
 
 _OTHER_STRAND = str.maketrans("ACGT", "TGCA")
@@ -27,8 +30,9 @@ def refuse_duplicate_ids(name: str, labels: SourceLabels) -> None:
         )
 
 
-def refuse_repeated_markers(name: str, markers: Sequence[Marker], autosomes: int | None = None) -> None:
+def refuse_repeated_markers(source: Source) -> None:
     """Two probes for one variant have different names and pass, as they do in PLINK."""
+    markers, autosomes = source.labels.markers or [], recorded_autosomes(source.steps)
     if len(set(map(itemgetter(0), markers))) == len(markers):
         return
     known = [marker for marker in markers if marker.position or marker.name != UNNAMED]
@@ -45,8 +49,37 @@ def refuse_repeated_markers(name: str, markers: Sequence[Marker], autosomes: int
         distinct = len(known) - sum(len(copies) - 1 for copies in variants.values())
         raise Refused(
             "bad-input",
-            f"{name} has duplicate markers, which would count twice: {len(repeated):,} of its "
+            f"{source.name} has duplicate markers, which would count twice: {len(repeated):,} of its "
             f"{distinct:,}, such as {repeated[0]}; remove the copies (`plink2 --rm-dup force-first`), or "
+            "pass --allow-duplicate-markers",
+        )
+    if variants and source.samples > FEW:
+        _refuse_swapped_indels(source, {marker for (marker,) in variants.values()})
+
+
+def _refuse_swapped_indels(source: Source, namesakes: set[Marker]) -> None:
+    """Only the calls tell a swapped copy of A/AT from the deletion AT/A: a copy's are 2 minus the first's.
+
+    Two true variants look so where nobody has the reference allele. That is rare, but for a few people.
+    """
+    markers = source.labels.markers or []
+    columns = {
+        (each.name, each.place, each.alleles): at for at, each in enumerate(markers) if each in namesakes
+    }
+    pairs = [
+        (at, other)
+        for (name, place, (first, second)), at in columns.items()
+        if at < (other := columns.get((name, place, (second, first)), -1))
+    ]
+    if not pairs:
+        return
+    counts = source.take([at for pair in pairs for at in pair]).count_codes()[:, :MISSING]
+    mirrored = (counts[::2] == counts[1::2, ::-1]).all(axis=1) & (counts[::2].sum(axis=1) > FEW)
+    if mirrored.mean() >= 0.5:
+        raise Refused(
+            "bad-input",
+            f"{source.name} has duplicate markers with their alleles swapped, which would count twice: "
+            f"{mirrored.sum():,}, such as {markers[pairs[mirrored.argmax()][0]]}; remove the copies, or "
             "pass --allow-duplicate-markers",
         )
 

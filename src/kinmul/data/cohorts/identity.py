@@ -74,6 +74,19 @@ def match_ids(
     return found
 
 
+def refuse_possible_rows(numbers: Sequence[int], labels: SourceLabels, option: str, path: Path | str) -> None:
+    """Refuses integers that would mean other people as row numbers than they do as IDs."""
+    count = len(labels.samples or ())
+    if not numbers or min(numbers) < 0 or max(numbers) >= max(count, labels.most_rows):
+        return
+    if max(numbers) >= count or labels.of_samples(numbers).samples != list(map(str, numbers)):
+        raise bad_file(
+            path,
+            f"{option} takes IDs and not row numbers, and integers such as {numbers[0]} could be either; "
+            "give IDs as texts (`list(map(str, ids))`), or `pairs.unrelated()` just as it was returned",
+        )
+
+
 def _are_row_numbers(index: Sequence[str], cohort: SourceLabels, name: str) -> bool:
     """Whether an index is what a filter has left of 0, 1, 2 and so on. What a sort has left is refused."""
     if not isinstance(index, BareNumbers) or (cohort.samples and set(index).issuperset(cohort.samples)):

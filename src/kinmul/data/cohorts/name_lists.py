@@ -10,9 +10,10 @@ from pathlib import Path
 
 import numpy as np
 
-from kinmul.data.cohorts.identity import WRITE_ZERO, RowNumbers, SampleId, match_ids
+from kinmul.data.cohorts.identity import WRITE_ZERO, RowNumbers, SampleId, match_ids, refuse_possible_rows
 from kinmul.data.cohorts.reading import LISTS, NameList, Names, Reading
 from kinmul.data.cohorts.source import Source
+from kinmul.data.formats import frames
 from kinmul.data.formats.sample_lists import is_value
 from kinmul.data.labels import ABSENT, NO_FAMILY, SourceLabels, Step, label_text
 from kinmul.data.panel import bad_file, check_name
@@ -33,15 +34,15 @@ def find_samples(
     listed: NameList, labels: SourceLabels, option: str, path: Path | str
 ) -> tuple[list[int], int]:
     """The rows that a list names, and how many of its IDs name none. A line is IID, or FID and IID."""
-    samples = labels.samples or []
+    samples, listed = labels.samples or [], _with_sids_of_report(listed, labels)
     ids = [tuple(line[:2]) for line in _sample_lines(listed, samples, labels.families)]
     if not listed.has_fids:
         _refuse_iid_beside_number(ids, labels, option, listed.file or path)
     found = match_ids(ids, labels, option, path)
     if not found:
         refuse_table(listed, samples, option)
-    elif listed.of_integers and ("0",) in ids and ("0",) not in found:
-        raise bad_file(path, f"{option} takes IDs and not row numbers, and no sample has the ID 0")
+    if listed.of_integers:
+        refuse_possible_rows([int(iid) for (iid,) in ids], labels, option, path)
     if listed.sids is None:
         return sorted({row for rows in found.values() for row in rows}), len(set(ids) - found.keys())
     by_line = [
@@ -49,6 +50,16 @@ def find_samples(
         for each, sid in set(zip(ids, listed.sids, strict=True))
     ]
     return sorted({row for rows in by_line for row in rows}), by_line.count([])
+
+
+def _with_sids_of_report(listed: NameList, labels: SourceLabels) -> NameList:
+    """Lines that were cut from a .het have lost the heading which said that their last ID is a SID."""
+    count = 3 if labels.families else 2
+    if not labels.sids or listed.sids or not all(_is_of_het(line, count) for line in listed.lines):
+        return listed
+    if not set(sids := [line[count - 1] for line in listed.lines]).issubset(labels.sids):
+        return listed
+    return NameList([line[: count - 1] for line in listed.lines], listed.file, [], has_fids=True, sids=sids)
 
 
 def _with_sid(rows: list[int], sid: str, labels: SourceLabels, option: str, path: Path | str) -> list[int]:
@@ -186,10 +197,11 @@ def listed_in(names: Names | NameList | None) -> NameList | None:
         return NameList(list(map(list, names.ids())), None, [], has_fids=True)
     if isinstance(names, bytes) or not isinstance(names, Iterable) or getattr(names, "ndim", 1) != 1:
         raise Refused("bad-input", f"{_LIST_OF_IDS}, and not this {type(names).__name__}")
+    is_called_ids = frames.names_samples(getattr(names, "name", None))
     if hasattr(names, "dims"):  # the entries of a DataArray are DataArrays
         names = np.asarray(names).tolist()
     given: list[object] = list(names)
-    integers = all(isinstance(name, Integral) for name in given)
+    integers = not is_called_ids and all(isinstance(name, Integral) for name in given)
     return NameList([[_id(name)] for name in given], None, [], of_integers=integers)
 
 
@@ -216,7 +228,7 @@ def _read(path: Path) -> NameList:
             heading = [fields[0].removeprefix("#"), *fields[1:]]
         elif not fields[0].startswith("#"):
             # Without families, the second column is not an ID.
-            columns = 1 if heading[:1] == ["IID"] or _is_of_het_without_fid(fields) else None
+            columns = 1 if heading[:1] == ["IID"] or _is_of_het(fields, 1) else None
             lines.append(fields[:columns])
             texts.append("\t".join(text.split("\t")[:columns]))
             if "SID" in heading[1:3]:
@@ -229,12 +241,12 @@ def _read(path: Path) -> NameList:
     return NameList(lines, path.name, texts, has_fids=has_fids, sids=sids or None)
 
 
-def _is_of_het_without_fid(fields: list[str]) -> bool:
-    """Whether a line is IID, O(HOM), E(HOM), OBS_CT and F, as docs/qc.md cuts them out of a VCF's report."""
-    if len(fields) != 5:
+def _is_of_het(fields: list[str], ids: int) -> bool:
+    """Whether a line is so many IDs, O(HOM), E(HOM), OBS_CT and F, as docs/qc.md cuts it out of a report."""
+    if len(fields) != ids + 4:
         return False
     try:
-        observed, expected, calls, f = map(float, fields[1:])
+        observed, expected, calls, f = map(float, fields[ids:])
     except ValueError:
         return False
     # That is the definition of F, to the six digits that a report has.

@@ -38,7 +38,7 @@ class NameList:
     texts: list[str]  # a file's same lines as they were written, for IDs that have spaces
     has_fids: bool = False  # it is known, as from a heading, that each line begins with FID and IID
     sids: list[str] | None = None  # for each line, if the heading has a column SID
-    of_integers: bool = False  # they were given as Python's or numpy's integers
+    of_integers: bool = False  # they were given as integers, and under no name such as IID
 
 
 def _option(default: T, description: str) -> T:

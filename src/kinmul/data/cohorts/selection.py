@@ -133,12 +133,15 @@ class Selection:
 
     def slabs(self, paths: Sequence[Path], first: Panel, survey: Survey) -> Generator[Slab, None, None]:
         families = None  # of the first file that has any. An IID need be unique only within its family.
+        sids = None  # likewise
         for number, path in enumerate(paths):
             panel = open_panel(path, self._reading) if number else first
             families = families or panel.families
             with closing(panel.slabs):
                 if panel.samples != first.samples or panel.families not in (None, families):
                     raise bad_file(path, "does not list the samples of the files before it in the same order")
+                if panel.sids not in (None, sids := sids or panel.sids):
+                    raise bad_file(path, "does not list the SIDs of the files before it in the same order")
                 start, seen = len(self.markers), self.seen
                 yield from (self._filter(survey.add(slab), path) for slab in panel.slabs)
             if paths[1:] and self.seen == seen:

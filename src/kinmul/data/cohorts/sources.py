@@ -17,7 +17,6 @@ from kinmul.data.cohorts.view import View
 from kinmul.data.formats import frames, npy
 from kinmul.data.formats.arrays import ArrayRows, Matrix, in_memory
 from kinmul.data.labels import (
-    APPEND,
     COUNTS_FIRST,
     SourceLabels,
     Step,
@@ -52,9 +51,7 @@ def read_source(genotypes: Genotypes, reading: Reading) -> Source:
         source = _select(_read_array(_as_array(genotypes), reading), reading)
     # Aligning leaves out the markers that are listed twice, and counts them.
     if source.labels.markers and not (reading.allow_duplicate_markers or reading.align):
-        autosomes = recorded_autosomes(source.steps)
-        used = only_autosomes(source) if reading.autosomes_later else source
-        duplicates.refuse_repeated_markers(source.name, used.labels.markers or [], autosomes)
+        duplicates.refuse_repeated_markers(only_autosomes(source) if reading.autosomes_later else source)
     if not reading.only_counted:
         source = absent.settle_calls(source, reading)
     return filter_by_calls([source], reading)[0]
@@ -139,7 +136,7 @@ def _select(source: Source, reading: Reading) -> Source:
     if not reading.filters:
         return source
     refuse_unstored_sids(source, reading := read_lists(reading))
-    labels = replace(source.labels, zero_is_unknown=any(step.step == APPEND for step in source.steps))
+    labels = source.labels.with_history(source.steps)
     selection = Selection(reading, recorded_autosomes(source.steps))
     rows = selection.choose_samples(labels, source.name) if samples else None
     columns = selection.choose_markers(markers, {}, source.name)

@@ -4,6 +4,7 @@ import re
 import sys
 from collections.abc import Hashable, Iterable, Sequence
 from dataclasses import dataclass, field, replace
+from itertools import chain
 from numbers import Real
 from typing import TYPE_CHECKING, cast
 
@@ -141,7 +142,8 @@ def _data_frame(frame: "pandas.DataFrame") -> Frame:
     _refuse_pedigree(name, names := _texts(columns))
     levels = {level: list(columns.get_level_values(n)) for n, level in enumerate(columns.names)}
     chromosomes = next((levels[level] for level in _spelt_like(_CHROMOSOME, levels)), None)
-    markers = _markers(len(columns), names, chromosomes, None, _alleles(levels))
+    names, positions = _names_and_positions(levels) or (names, None)
+    markers = _markers(len(columns), names, chromosomes, positions, _alleles(levels))
     labels = replace(ids_in_index(rows), markers=markers)
     return Frame(
         name,
@@ -151,6 +153,24 @@ def _data_frame(frame: "pandas.DataFrame") -> Frame:
         transposed,
         _counts_first(levels),
     )
+
+
+def _names_and_positions(
+    levels: dict[Hashable, list[object]],
+) -> tuple[list[str], list[object] | None] | None:
+    """Of columns that have a level of markers' names, if the others only give their places and alleles.
+
+    Other columns are named by all their levels, joined with colons.
+    """
+    named = _spelt_like(_MARKER_LEVEL, levels)[:1]
+    placed = [
+        each for each in _spelt_like(_POSITION, levels)[:1] if all(map(str.isdecimal, map(str, levels[each])))
+    ]
+    others = levels.keys() - {*named, *placed, *_spelt_like(_CHROMOSOME, levels)[:1]}
+    known = {"cm", "(c)m", *(chain(*_ALLELES) if _alleles(levels) else ())}
+    if len(levels) == 1 or not (named and known.issuperset(str(each).lower() for each in others)):
+        return None
+    return list(map(label_text, levels[named[0]])), levels[placed[0]] if placed else None
 
 
 def _axis_name(levels: Sequence[Hashable]) -> str:

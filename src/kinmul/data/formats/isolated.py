@@ -41,6 +41,7 @@ class _Samples(msgspec.Struct, tag=True):
     samples: list[str]
     families: list[str] | None
     pedigree: str | None = None
+    sids: list[str] | None = None
 
 
 class _Slab(msgspec.Struct, tag=True):
@@ -62,7 +63,7 @@ def read(reader: str, path: Path, **options: bool) -> Panel:
     """`reader` names a module in this folder, whose `read` takes the options."""
     messages = _messages(reader, path, options)
     head = cast(_Samples, next(messages))
-    return Panel(head.samples, head.families, _slabs(messages, len(head.samples)), head.pedigree)
+    return Panel(head.samples, head.families, _slabs(messages, len(head.samples)), head.pedigree, head.sids)
 
 
 def _slabs(messages: _Messages, samples: int) -> Generator[Slab, None, None]:
@@ -144,7 +145,7 @@ def _judge(path: Path, end: _End | None, last: str) -> None:
 
 def _read_here(reader: str, path: Path, options: dict[str, bool]) -> Iterator[_Message]:
     panel = import_module(f"kinmul.data.formats.{reader}").read(path, **options)
-    yield _Samples(panel.samples, panel.families, panel.pedigree)
+    yield _Samples(panel.samples, panel.families, panel.pedigree, panel.sids)
     for slab in panel.slabs:
         yield _Slab(slab.markers, slab.calls.reshape(-1).data, slab.flaws)
 

@@ -38,6 +38,8 @@ def read(path: Path, hard_calls: bool, allow_absent_chunks: bool) -> Panel:
         if name not in arrays and any(each.is_file() for each in (path / name).rglob("*")):
             raise bad_file(path / name, "has lost its metadata (.zarray or zarr.json); copy it again")
     _check(path, arrays, allow_absent_chunks)
+    if "region_index" in group:
+        _refuse_lost_contigs(path, arrays["variant_contig"], group["region_index"])
     return Panel(_strings(arrays["sample_id"][:]), None, _slabs(path, arrays))
 
 
@@ -98,6 +100,16 @@ def _chunks(array: Any) -> int:
     """Zarr counts all the chunks of a shard as stored, even those that overhang the array."""
     sides = zip(array.shape, array.shards or array.chunks, array.chunks, strict=True)
     return math.prod(-(-size // shard) * (shard // chunk) for size, shard, chunk in sides)
+
+
+def _refuse_lost_contigs(path: Path, contigs: Any, index: Any) -> None:
+    """bio2zarr's index has a row for each contig in each chunk: its second column, with its markers last."""
+    if contigs.nchunks_initialized == _chunks(contigs) or index.shape[1:] != (6,):
+        return
+    rows, first = index[:], contigs.fill_value or 0
+    is_current = rows[:, -1].sum() == contigs.shape[0]  # a selection of markers leaves the index as it was
+    if is_current and rows[rows[:, 1] == first, -1].sum() < (contigs[:] == first).sum():
+        raise bad_file(path, "variant_contig has lost a chunk, as region_index shows; copy it again")
 
 
 def _first_contig_is_in_order(arrays: dict[str, Any]) -> bool:
