@@ -31,6 +31,7 @@ LONGEST = (
     "ops/postgres_ha/test_old_disks.py",
     "store/test_room.py",
     "history/test_replicated.py",
+    "roads/",
     "steps/test_job.py",
     "ceph/test_history.py",
     "api/test_fuzzing.py",
