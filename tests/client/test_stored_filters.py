@@ -186,7 +186,7 @@ def test_a_result_is_reused_between_filtered_files_and_the_same_filter_of_their_
     for side, is_reused in zip(sides[::order], (False, True), strict=True):
         job = kinmul.kinship(side, maf=0.2, missing="pairwise", client=client, detach=True)
         job.result()
-        assert job.status().reused == is_reused
+        assert job.info.reused == is_reused
 
 
 def test_the_command_line_filters_stored_cohorts(user, files, tmp_path, monkeypatch):
