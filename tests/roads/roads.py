@@ -47,6 +47,14 @@ def one_cohort(who):
         kinmul.verify(saved, given.parts[0], batches=given.parts[1:], **reading | options | aligning)
 
 
+def numbered_in_python(who):
+    """There, IDs and row numbers are most easily confused."""
+    data, who.in_python = truth.numbered(truth.everybody()), True
+    given = _perhaps_stored(who, who.genotypes(data), {})
+    for analysis in Analyses.pca, Analyses.pc_relate:
+        kinmul.verify(analysis(Analyses(who, [given], {}, [data], {})), given.parts[0])
+
+
 def contaminated(who):
     """docs/qc.md removes samples by their lines of a report."""
     data, rows = _people(who).take(columns=slice(200)), who.some(range(truth.PEOPLE), 0.03)
@@ -147,7 +155,7 @@ def doubtful(who):
 
 
 ROADS = [
-    *[one_cohort] * 8,
+    *[one_cohort] * 7, numbered_in_python,
     contaminated,
     *[two_cohorts] * 4,
     two_people,
