@@ -76,6 +76,7 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [Damaged genotype files](damaged-genotype-files.md)
 - [Files that list only variant sites](absent-sites.md)
 - [One identity for a sample](one-identity-for-a-sample.md)
+- [The test of random roads](random-roads.md)
 - [Reading files that are stored marker by marker](reading-marker-major-files.md)
 - [VCF and BCF on all cores, and patterns without quotes](vcf-on-all-cores.md)
 - [Reading files near their floor](reading-near-the-floor.md)

@@ -241,3 +241,20 @@ def test_nor_is_it_in_a_cohort_that_a_filter_has_made_smaller():
 def test_numbers_that_can_only_mean_ids_are_ids(first, given):
     labels = SourceLabels([str(first + row) for row in range(4)])
     assert find_samples(listed_in(given), labels, "keep", "york") == ([1, 3], 0)
+
+
+def test_an_unrelated_set_chooses_nobody_by_a_shared_or_made_up_id():
+    twice = SourceLabels(["ann", "ann", "bob"])
+    with pytest.raises(Refused, match="'ann' means one of them and another"):
+        find_samples(listed_in(RowNumbers([0, 2], twice)), twice, "keep", "york")
+    with pytest.raises(Refused, match="not row numbers"):
+        find_samples(
+            listed_in(RowNumbers([1, 2], SourceLabels())), SourceLabels(["1", "2", "3"]), "keep", "york"
+        )
+
+
+def test_a_line_of_a_report_may_have_a_space_in_its_id(tmp_path):
+    data = replace(study(3, 150), samples=["Smith J", "Smith K", "Jones"])
+    kinmul.qc(path := write(data, tmp_path / "york.vcf")).save(tmp_path / "york")
+    line = (tmp_path / "york.het").read_text().splitlines()[2]
+    assert found(tmp_path, line, open_source(path).labels) == ([1], 0)

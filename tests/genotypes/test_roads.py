@@ -161,6 +161,29 @@ def test_a_frame_of_people_needs_no_positions():
     assert open_source(frame, autosomes=True).markers == 1100
 
 
+@pytest.mark.parametrize("road", ROADS)
+def test_keep_does_not_hide_a_joint_file_with_rejected_candidates(tmp_path, panel, road):
+    path = write(ALL.take(slice(3), ALL.calls[:3].any(axis=0) | DIFFICULT), tmp_path / "three.vcf")
+    assert_true(road(path, panel, absent="ref", remove=["s1", "s2"]), [0], range(SITES))
+    with pytest.raises(Refused, match="only variant sites"):
+        road(path, panel, remove=["s1", "s2"])
+
+
+@pytest.mark.parametrize(("people", "options"), [(2, {}), (12, {"geno": 0.1})])
+@pytest.mark.parametrize("absent", [None, "ref"])
+def test_a_small_or_filtered_merged_file_that_was_stored_unasked_is_refused(
+    tmp_path, people, options, absent
+):
+    data = ALL.take(slice(people))
+    stated = DIFFICULT & (np.random.default_rng(2).random(data.calls.shape) < 0.6)
+    data = replace(data, calls=np.where((data.calls > 0) | stated, data.calls, 3))
+    path = write(data.take(columns=(data.calls < 3).any(axis=0)), tmp_path / "merged.vcf")
+    source = open_source(path, absent="missing", missing="pairwise", **options)
+    unasked = replace(source, steps=tuple(step for step in source.steps if step.step in ("read", "geno")))
+    with pytest.raises(Refused, match="upload its files again"):
+        open_inputs(Stored(unasked), missing="pairwise", absent=absent)
+
+
 def test_a_frames_level_of_names_serves_lists_and_alignment(panel):
     levels = pd.MultiIndex.from_tuples(MARKERS, names=["SNP", "CHR", "POS", "COUNTED", "ALT"])
     frame = pd.DataFrame(ALL.calls[:30], columns=levels)

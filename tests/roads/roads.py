@@ -155,7 +155,8 @@ def doubtful(who):
 
 
 ROADS = [
-    *[one_cohort] * 7, numbered_in_python,
+    *[one_cohort] * 7,
+    numbered_in_python,
     contaminated,
     *[two_cohorts] * 4,
     two_people,

@@ -111,10 +111,17 @@ def refuse_stored_gaps(source: Source, missing_calls: int, reading: Reading) -> 
     """Refuses a merged file that was stored unasked, over HTTP or by an earlier version."""
     if reading.absent == "missing" or _recorded(source) or source.samples == 1 or not _names_alleles(source):
         return
-    if 10 * missing_calls <= source.samples * source.markers:
+    gaps_were_dropped = is_from_caller(source) and any(
+        "dropped_often_missing" in step.counts for step in source.steps
+    )
+    if 10 * missing_calls <= source.samples * source.markers and not gaps_were_dropped:
         return
     counts = source.count_codes()
-    if samples_without_zeros(counts.sum(axis=0, keepdims=True))[0] or gaps_replace_zeros(counts):
+    is_merged = samples_without_zeros(counts.sum(axis=0, keepdims=True))[0] or gaps_replace_zeros(counts)
+    if not is_merged and source.samples <= FEW:
+        by_sample = [source.take_samples([row]).count_codes().sum(axis=0) for row in range(source.samples)]
+        is_merged = _merged_with_rejected_sites(source, np.array(by_sample), reading).any()
+    if is_merged:
         raise Refused(
             "bad-input",
             f"{source.name} has next to no 0/0 calls, so its missing calls may stand for them; upload its "
@@ -146,7 +153,10 @@ def settle_sites(
     sides = (a, b, found), (b, a, turned)
     lacking = [_lacks_sites(*each, reading) for each in sides]
     if reading.absent == "ref" and not any(lacking):
-        lacking = [not a_is_fixed and _could_be_meant(a, b), _could_be_meant(b, a)]
+        lacking = [
+            not a_is_fixed and _could_be_meant(*sides[0], reading),
+            _could_be_meant(*sides[1], reading),
+        ]
     if lacking[0] and a_is_fixed:
         _refuse_too_few_sites(a, b, reading)
     left = _with_absent_sites(a, b, found, reading) if lacking[0] and not a_is_fixed else a
@@ -159,8 +169,22 @@ def _lacks_sites(side: Source, other: Source, found: Alignment, reading: Reading
         return False
     if _is_known_to_lack_sites(side):
         return True
-    has_all = len(found.b_columns) == other.markers
-    return not has_all and side.samples <= MANY and variant_sites.lacks_sites(side, other, found)
+    if len(found.b_columns) == other.markers or side.samples > MANY:
+        return False
+    # Those who remain are 0/0 wherever only the others had a variant, as if they had been typed.
+    has_lost_samples = side.samples < side.steps[0].samples <= FEW
+    return variant_sites.lacks_sites(side, other, found) or (
+        has_lost_samples and _lacks_rare_sites(side, other, found, reading)
+    )
+
+
+def _lacks_rare_sites(side: Source, other: Source, found: Alignment, reading: Reading) -> bool:
+    """Weak evidence, since a typed cohort that was filtered by frequency looks the same."""
+    if not is_from_caller(side) or (samples := side.steps[0].samples) > SMALL_STUDY:
+        return False
+    counts = variant_sites.predictors(other).count_codes()
+    absent = _absent_markers(side, other, reading)[0]
+    return variant_sites.lacks_rare_sites(samples, counts[found.b_columns], counts[absent])
 
 
 def _is_known_to_lack_sites(side: Source) -> bool:
@@ -168,8 +192,10 @@ def _is_known_to_lack_sites(side: Source) -> bool:
     return _has_step(side, VARIANT_SITES) or bool(_recorded(side) and _SOME not in side.report)
 
 
-def _could_be_meant(side: Source, other: Source) -> bool:
+def _could_be_meant(side: Source, other: Source, found: Alignment, reading: Reading) -> bool:
     """If neither cohort shows that it lacks sites, --absent ref goes to any that could."""
+    if _lacks_rare_sites(side, other, found, reading):
+        return True
     if not is_from_caller(side) or side.samples > max(FEW, other.samples):
         return False
     return bool(variant_sites.copies(side.count_codes()).all())
@@ -291,7 +317,7 @@ def _refuse_part_of_genome(
     """An exome, an array or another genome build lacks many sites for another reason than being 0/0."""
     counts = other.count_codes()
     remedy = "check the genome build, and use --extract to keep to the regions that were sequenced"
-    expected = round(float((1 - _share_of_zeros(counts[shared + absent]) ** side.samples).sum()))
+    expected = round(float((1 - variant_sites.share_of_zeros(counts[shared + absent]) ** side.samples).sum()))
     if 3 * len(shared) < expected:
         what = f"for --absent ref, {side.name} is expected to list more sites of {other.name}: it has"
         reading.refuse_loss(len(shared), expected, what, remedy)
@@ -365,11 +391,6 @@ def _ambiguous(finding: str, *, with_gaps: bool) -> Refused:
 
 def _count_samples(source: Source, spans: Sequence[tuple[int, int]]) -> Counts:
     return np.concatenate(list(source.each_chunk(count_by_sample, spans)))
-
-
-def _share_of_zeros(counts: Counts) -> NDArray[np.float64]:
-    called = counts[:, :MISSING].sum(axis=1)
-    return np.where(called, counts[:, 0] / np.maximum(called, 1), 1.0)
 
 
 def _meaning(source: Source, reading: Reading) -> object:

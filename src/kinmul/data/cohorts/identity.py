@@ -30,8 +30,22 @@ class RowNumbers(list[int]):
         samples, families = (each and list(each) for each in (self._labels.samples, self._labels.families))
         return RowNumbers, (list(self), SourceLabels(samples, families))
 
+    @property
+    def have_ids(self) -> bool:
+        return bool(self._labels.samples)
+
     def ids(self) -> list[SampleId]:
-        return ids_of(self._labels.of_samples(self)) or [(str(row),) for row in self]
+        """Samples without IDs go by their rows. Refuses IDs that other rows have too."""
+        if not (everybody := ids_of(self._labels)):
+            return [(str(row),) for row in self]
+        ids, rows = [everybody[row] for row in self], set(self)
+        if shared := set(ids).intersection(each for row, each in enumerate(everybody) if row not in rows):
+            raise Refused(
+                "bad-input",
+                f"these rows cannot choose samples by ID: {min(shared)[-1]!r} means one of them and another "
+                "sample; give each sample an ID of its own, or index an array with the rows",
+            )
+        return ids
 
 
 def ids_of(labels: SourceLabels) -> list[SampleId]:
@@ -83,7 +97,7 @@ def refuse_possible_rows(numbers: Sequence[int], labels: SourceLabels, option: s
         raise bad_file(
             path,
             f"{option} takes IDs and not row numbers, and integers such as {numbers[0]} could be either; "
-            "give IDs as texts (`list(map(str, ids))`), or `pairs.unrelated()` just as it was returned",
+            "give IDs as texts (`list(map(str, ids))`), or the very list of `unrelated()` of pairs with IDs",
         )
 
 

@@ -194,7 +194,7 @@ def listed_in(names: Names | NameList | None) -> NameList | None:
         check_name(Path(names))
         return _read(Path(names))
     if isinstance(names, RowNumbers):
-        return NameList(list(map(list, names.ids())), None, [], has_fids=True)
+        return NameList(list(map(list, names.ids())), None, [], has_fids=True, of_integers=not names.have_ids)
     if isinstance(names, bytes) or not isinstance(names, Iterable) or getattr(names, "ndim", 1) != 1:
         raise Refused("bad-input", f"{_LIST_OF_IDS}, and not this {type(names).__name__}")
     is_called_ids = frames.names_samples(getattr(names, "name", None))
@@ -228,7 +228,8 @@ def _read(path: Path) -> NameList:
             heading = [fields[0].removeprefix("#"), *fields[1:]]
         elif not fields[0].startswith("#"):
             # Without families, the second column is not an ID.
-            columns = 1 if heading[:1] == ["IID"] or _is_of_het(fields, 1) else None
+            is_of_het = _is_of_het(text.strip().split("\t") if "\t" in text else fields, 1)
+            columns = 1 if heading[:1] == ["IID"] or is_of_het else None
             lines.append(fields[:columns])
             texts.append("\t".join(text.split("\t")[:columns]))
             if "SID" in heading[1:3]:

@@ -212,6 +212,23 @@ def lacks_common_sites(samples: int, shared: Counts, absent: Counts) -> bool:
     return lacking / (listed + lacking) > max(0.1, 0.8 * len(absent) / (len(shared) + len(absent)))
 
 
+def lacks_rare_sites(samples: int, shared: Counts, absent: Counts) -> bool:
+    """Whether a file of so many samples lacks just those variants that they are unlikely to carry.
+
+    The counts are another cohort's, at the sites that the file lists and at those that it does not.
+    """
+    chances = [share_of_zeros(each[copies(each) > 0]) ** samples for each in (shared, absent)]
+    rare, common = [(each > 0.5).sum() for each in chances], [(each < 0.1).sum() for each in chances]
+    if rare[1] < max(EVIDENCE, rare[0]) or sum(common) < EVIDENCE:
+        return False
+    return bool(4 * common[1] / sum(common) < rare[1] / sum(rare))
+
+
+def share_of_zeros(counts: Counts) -> NDArray[np.float64]:
+    called = counts[:, :MISSING].sum(axis=1)
+    return np.where(called, counts[:, 0] / np.maximum(called, 1), 1.0)
+
+
 def predictors(source: Source) -> Source:
     """Enough of its samples to show its allele frequencies."""
     if source.samples <= PREDICTORS:
