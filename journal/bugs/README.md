@@ -8,7 +8,6 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | | bug | found by |
 | --- | --- | --- |
 | N161 | [Without TLS, whoever takes a stopped node's port hears signed requests](N161-an-impostor-hears-signed-requests.md) | a reviewing model |
-| N727 | [If samples are numbered, `keep` or `train` can take a copy of `pairs.unrelated()`, such as `sorted(...)`, for IDs](N727-copied-rows-are-read-as-ids.md) | a testing model |
 | N761 | [PC-Relate can list strangers of a minority ancestry if most samples lack many of their markers; `--geno` avoids it](N761-markers-that-most-samples-lack.md) | simulation |
 | N911 | [After all store nodes were down, one that does not return stops the replicated store](N911-the-store-waits-for-a-dead-node.md) | a testing model |
 | N912 | [A deleted cohort's sample IDs stay in the ledger's files beyond `policy.erase_within_s`](N912-deleted-ids-stay-in-the-ledgers-log.md) | a testing model |
@@ -27,6 +26,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
+| N727 | [If samples are numbered, `keep` or `train` can take a copy of `pairs.unrelated()`, such as `sorted(...)`, for IDs](N727-copied-rows-are-read-as-ids.md) | a testing model |
 | R11 | [An append to a million people was not done after two minutes](R11-a-slow-append-to-a-million.md) | a run on 1,000 workers |
 | R21 | [A blank block of the ledger can still go unseen for a time](R21-blank-blocks-that-are-not-seen.md) | a testing model |
 | N942 | [A blank block in a ledger disk's commit log loses confirmed changes without an error](N942-a-blank-commit-log.md) | a testing model |
@@ -491,3 +491,14 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1167 | [A thawed former primary takes the ledger's lock without an election](N1167-a-thawed-primary-takes-a-free-lock.md) | a reviewing model |
 | N1131 | [A leaving node takes one readable byte for an archived tile](N1131-a-leaving-node-trusts-one-byte.md) | a testing model |
 | N1139 | [Workers of several machines hang, and a tile waits for two minutes](N1139-stuck-workers-keep-all-places.md) | a reviewing model |
+| N1000 | [A jointly called VCF of over 20 samples loses relatives without a word](N1000-a-joint-vcf-of-over-20-samples.md) | a reviewing model |
+| N1001 | [`--align` keeps a person's indels only if she is heterozygous](N1001-plink-1s-indels.md) | a reviewing model |
+| N1002 | [A file of variant sites passes once PLINK 1 has converted it](N1002-variant-sites-through-plink-1.md) | a reviewing model |
+| N1003 | [Two people's own files from PLINK 1 are refused](N1003-two-people-from-plink-1.md) | the test of random roads |
+| N1004 | [A person's two samples are mixed up although a SID tells them apart](N1004-sids-are-lost-on-three-ways.md) | a reviewing model |
+| N1005 | [`exclude` and `--align` miss the markers of a DataFrame whose columns have several levels](N1005-a-frames-level-of-names.md) | the test of random roads |
+| N1006 | [A changed byte, a VCF cut between lines, a lost Zarr file of contigs and a swapped copy of an indel all pass](N1006-damage-that-passes.md) | a reviewing model |
+| N1007 | [`--keep` or `--remove` hides that a joint VCF with rejected candidates has only variant sites](N1007-keep-hides-variant-sites.md) | the test of random roads |
+| N1008 | [New jobs on a merged VCF that an earlier version stored make strangers relatives](N1008-an-earlier-merged-cohort-passes.md) | a testing model |
+| N1009 | [`keep=pairs.unrelated()` keeps relatives if samples share an ID, or have none](N1009-an-unrelated-set-keeps-relatives.md) | a testing model |
+| N1011 | [`--method gcta` was never compared with GCTA, no other program had read the matrix files, and `DP:GT` is not read as plink2 reads it](N1011-no-other-program-has-read-the-matrices.md) | a reviewing model |
