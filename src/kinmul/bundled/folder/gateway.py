@@ -144,6 +144,8 @@ class Gateway:
                 return _document(messages.deleted(keys))
             case "GET" if not key and "list-type" in options and options <= _LISTING:
                 return _document(await _on(self._readers, self._page, request.query))
+            case "GET" if not key and options == {"versioning"}:
+                return _document("<VersioningConfiguration/>")
         raise Refusal(403, "AccessDenied", "This store only gets, puts, copies, lists and deletes objects")
 
     def _key_of(self, path: str) -> str:
