@@ -170,7 +170,7 @@ def _spread(seconds: Sequence[float]) -> str:
 
 async def measure(service: Kinmul, config: Config, asked: argparse.Namespace) -> None:
     async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as http:
-        [driver], trust = driver_urls(config.nodes_of("head")[0]), tls.control_context(config)
+        [driver], trust = driver_urls(config.nodes_of("head")[0]), tls.pool_context(config)
 
         async def counts() -> Counter[str]:
             async with http.get(f"{driver}/counts", ssl=trust) as answer:

@@ -142,7 +142,7 @@ class StandInDriver:
             ]
         )
         await (runner := web.AppRunner(application, shutdown_timeout=0.1)).setup()
-        trust, backlog = tls.control_context(self._config, server=True), 4 * len(self._members)
+        trust, backlog = tls.pool_context(self._config, server=True), 4 * len(self._members)
         await web.TCPSite(runner, "127.0.0.1", self._port, ssl_context=trust, backlog=backlog).start()
         return runner
 

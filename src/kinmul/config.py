@@ -227,7 +227,7 @@ class Config(Section, frozen=True, kw_only=True):
     nodes: tuple[Node, ...]  # workers need not be listed
     secrets: Secrets
     bucket: str = "kinmul"
-    tls: Tls | None = None  # for the API, the ledger and the store
+    tls: Tls | None = None  # for the API, the gateways, the ledger and the store; see `net/tls.py`
     pool_tls: Tls | None = None  # for Ray and the workers; each node is issued its own when it starts
     worker: WorkerSettings = WorkerSettings()
     store: StoreSettings = StoreSettings()
@@ -258,8 +258,7 @@ class Config(Section, frozen=True, kw_only=True):
     @property
     def store_urls(self) -> list[str]:
         """The equivalent endpoints of the bucket: the operator's, or else the bundled nodes'."""
-        scheme = "https" if self.tls else "http"
-        return self.external.store_urls or [f"{scheme}://{n.host}:{n.port}" for n in self.nodes_of("store")]
+        return self.external.store_urls or [f"https://{n.host}:{n.port}" for n in self.nodes_of("store")]
 
     def bucket_url(self, endpoint: str) -> str:
         """The URL under which one of `store_urls` has the bucket's objects."""

@@ -6,6 +6,7 @@ import shutil
 from collections.abc import Iterator
 from pathlib import Path
 
+import httpx
 import numpy as np
 import psycopg
 import pytest
@@ -22,7 +23,7 @@ from kinmul.store import keys
 from tests import needs
 from tests.api.caller import Caller, genotypes, in_store
 from tests.client.support import MISSING, forge, write_bed
-from tests.cluster import Cluster
+from tests.cluster import Cluster, wait_until
 from tests.matrices import product
 from tests.reducers.families import Pedigree
 
@@ -576,3 +577,32 @@ def test_a_newer_job_does_not_replace_the_result_that_is_being_read(page: Page, 
     ann.finish(ann.upload(genotypes(20), name="leeds"))
     expect(page.locator("#ended a.job")).to_have_count(2)
     assert "york" in page.locator("#job h3").inner_text()
+
+
+def test_nothing_that_the_page_sends_or_keeps_outlasts_its_coordinator(
+    page: Page, cluster: Cluster, ann: Caller
+):
+    """N161: whoever takes the port of a stopped coordinator hears the one, and can read the other."""
+    sent = set()
+    page.on("request", lambda request: sent.add(request.headers.get("authorization")))
+    sign_in(page, ann.token)
+    expect(page.locator("main")).to_be_visible()
+    kept = {
+        f"Bearer {each}" for each in page.evaluate("Object.values({ ...sessionStorage, ...localStorage })")
+    }
+
+    def answers(credentials):
+        url = f"{cluster.url}/v1/me"
+        return {
+            httpx.get(url, headers={"Authorization": each}, timeout=60).status_code for each in credentials
+        }
+
+    assert answers(heard := sent - {None} | kept) == {200}
+    cluster["coordinator-0"].restart()
+    wait_until(
+        lambda: all(each.state == "live" for each in cluster.connect().workers()), "the pool to be back"
+    )
+    assert answers([f"Bearer {ann.token}"]) == {200} and answers(heard) == {401}
+    expect(page.locator("#trouble")).to_contain_text("has restarted; sign in again")
+    sign_in(page, ann.token)
+    expect(page.locator("main")).to_be_visible()

@@ -59,7 +59,7 @@ async def copy(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> No
 async def connected(running: driver.Driver) -> AsyncIterator[tuple[client.Engine, Cable]]:
     async with contextlib.AsyncExitStack() as stack:
         server = TestServer(running.application())
-        await server.start_server(ssl=tls.control_context(CONFIG, server=True))
+        await server.start_server(ssl=tls.pool_context(CONFIG, server=True))
         stack.push_async_callback(server.close)
         cable = Cable(server.port)
         async with await asyncio.start_server(cable.connect, "127.0.0.1") as listener:

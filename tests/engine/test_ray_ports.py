@@ -74,7 +74,7 @@ def ray_channels(cluster) -> list[grpc.Channel]:
 def test_the_ports_that_speak_http_do_nothing_without_a_key(cluster):
     ports = http_ports(cluster)
     assert len(ports["agents"]) == 2
-    trust = tls.control_context(cluster.config)
+    trust = tls.pool_context(cluster.config)
     for port in ports["kinmul"] + ports["agents"]:
         url = f"{'https' if port == cluster.role('head')[0].ports[1] else 'http'}://127.0.0.1:{port}"
         for path in "calls", "nodes/any", "get_or_create_runtime_env":

@@ -32,9 +32,11 @@ def stores(tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def s3(stores):
+    (authority := stores.root / "authority.pem").write_text(stores.authority)
     return botocore.session.get_session().create_client(
         "s3",
         "us-east-1",
+        verify=str(authority),
         endpoint_url=stores.url(NAME),
         aws_access_key_id=stores.config.secrets.store_access_key,
         aws_secret_access_key=stores.config.secrets.store_secret_key,
@@ -47,7 +49,7 @@ async def test_any_range_is_read_and_only_those_with_a_rotted_block_fail(stores)
     await store.put(key, data)
     [[url]] = await download_urls(store, [key], 600)
     edges = 0, 1, BLOCK - 1, BLOCK, PIECE + 1, 3 * PIECE, len(data) - 1
-    with httpx.Client(trust_env=False, timeout=60) as http:
+    with httpx.Client(verify=stores.trust, trust_env=False, timeout=60) as http:
 
         def get(part):
             return http.get(url, headers={"Range": f"bytes={part}"})
@@ -93,7 +95,10 @@ async def test_a_body_that_lacks_its_signed_hash_is_not_stored(stores):
         stores.config.secrets,
     )
     S3SigV4Auth(Credentials(secrets.store_access_key, secrets.store_secret_key), "s3", "x").add_auth(request)
-    assert "BadDigest" in httpx.put(request.url, content=b"cells", headers=dict(request.headers)).text
+    assert (
+        "BadDigest"
+        in httpx.put(request.url, verify=stores.trust, content=b"cells", headers=dict(request.headers)).text
+    )
     assert await Store(stores.config).keys("hashed/") == []
 
 
@@ -104,7 +109,7 @@ async def test_a_large_object_passes_through_in_little_memory(stores):
 
     store, key, piece, before = Store(stores.config), keys.staged("large", 0), os.urandom(MIB), peak()
     [[put]], [[get]] = upload_urls(store, [(key, 300 * MIB)], 600), await download_urls(store, [key], 600)
-    with httpx.Client(trust_env=False, timeout=120) as http:
+    with httpx.Client(verify=stores.trust, trust_env=False, timeout=120) as http:
         http.put(put, content=[piece] * 300, headers={"Content-Length": str(300 * MIB)}).raise_for_status()
         with http.stream("GET", get) as answer:
             assert [each == piece for each in answer.iter_bytes(MIB)] == [True] * 300

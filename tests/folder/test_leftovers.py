@@ -2,7 +2,6 @@
 
 import asyncio
 import os
-import socket
 from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 
@@ -68,7 +67,7 @@ async def test_what_a_kill_cut_off_is_erased_once_its_table_is_deleted(stores: S
 async def test_half_an_upload_is_never_read_and_is_erased(stores: Stores, dies: str) -> None:
     store, key, data = Store(stores.config), keys.staged("half", 0), os.urandom(3_000_000)
     url = httpx.URL(upload_urls(store, [(key, 2 * len(data))], 600)[0][0])
-    with socket.create_connection((url.host, url.port), 60) as sender:
+    with stores.connection() as sender:
         head = b"PUT %b HTTP/1.1\r\nHost: %b\r\nContent-Length: 6000000\r\n\r\n" % (url.raw_path, url.netloc)
         sender.sendall(head + data)
         await until(lambda: asyncio.to_thread(on_disk, stores, data))
@@ -90,6 +89,6 @@ async def test_bytes_whose_name_is_on_its_way_are_kept(stores: Stores) -> None:
         await asyncio.sleep(2 * stores.config.policy.erase_within_s)
         yield data[-1:]
 
-    async with httpx.AsyncClient(timeout=90) as http:
+    async with httpx.AsyncClient(verify=stores.trust, timeout=90) as http:
         (await http.put(url, content=body(), headers={"Content-Length": str(len(data))})).raise_for_status()
     assert await store.get(key) == data

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import resource
 import socket
+import ssl
 import time
 from collections.abc import Iterator
 from types import SimpleNamespace
@@ -29,10 +30,6 @@ def stores(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Stores]:
         yield stores
 
 
-def connection(stores: Stores) -> socket.socket:
-    return socket.create_connection((stores.node(NAME).host, stores.node(NAME).port), 60)
-
-
 def forged(framing: str) -> bytes:
     now = time.strftime("%Y%m%dT%H%M%SZ", time.gmtime())
     credential = f"Credential=x/{now[:8]}/us-east-1/iam/aws4_request"
@@ -46,7 +43,7 @@ def forged(framing: str) -> bytes:
 @pytest.mark.parametrize("after_a_signed_one", [False, True])
 async def test_a_forged_request_is_refused_before_its_body(stores, framing, after_a_signed_one):
     [[signed]] = await download_urls(Store(stores.config), ["tables/none"], 600)
-    with connection(stores) as caller:
+    with stores.connection() as caller:
         if after_a_signed_one:
             url, heard = httpx.URL(signed), b""
             caller.sendall(b"GET %b HTTP/1.1\r\nHost: %b\r\n\r\n" % (url.raw_path, url.netloc))
@@ -70,20 +67,22 @@ async def test_half_sent_requests_leave_descriptors_for_those_with_the_key(store
             held.callback(server.rlimit, resource.RLIMIT_NOFILE, limits)
             server.rlimit(resource.RLIMIT_NOFILE, (FILES // len(servers), limits[1]))
         for _ in range(2 * FILES):  # the servers' shares are not quite equal
-            held.enter_context(connection(stores)).sendall(b"GET / HTTP/1.1\r\nHost: s\r\n")
+            held.enter_context(stores.connection()).sendall(b"GET / HTTP/1.1\r\nHost: s\r\n")
         await Store(stores.config).put(key, data, check=True)
         assert await Store(stores.config).get(key) == data
 
 
 def test_a_browsers_preflight_is_answered(stores):
     asked = {"Origin": "http://elsewhere", "Access-Control-Request-Method": "GET"}
-    answer = httpx.options(f"{stores.url(NAME)}/kinmul/a", headers=asked, trust_env=False, timeout=60)
+    answer = httpx.options(
+        f"{stores.url(NAME)}/kinmul/a", verify=stores.trust, headers=asked, trust_env=False, timeout=60
+    )
     assert answer.is_success and answer.headers["access-control-allow-origin"]
 
 
 def test_an_upload_to_an_expired_url_is_told_so(stores):
     [[url]] = upload_urls(Store(stores.config), [(keys.staged("late", 0), 4)], -1)
-    answer = httpx.put(url, content=b"four", trust_env=False, timeout=60)
+    answer = httpx.put(url, verify=stores.trust, content=b"four", trust_env=False, timeout=60)
     assert answer.status_code == 403 and "expired" in answer.text
 
 
@@ -91,7 +90,7 @@ async def test_an_upload_that_falls_silent_is_ended_at_both_sides(tmp_path, monk
     hasty = Mutant("bundled/folder/gateway.py", "SILENT_TICKS = 30, 4", "SILENT_TICKS = 0.5, 4", "")
     for name, value in hasty.install(tmp_path).items():
         monkeypatch.setenv(name, value)
-    with Stores.of(tmp_path, 1) as stores, connection(stores) as caller:
+    with Stores.of(tmp_path, 1) as stores, stores.connection() as caller:
         url = httpx.URL(upload_urls(Store(stores.config), [(keys.staged("slow", 0), 4_000_000)], 600)[0][0])
         head = b"PUT %b HTTP/1.1\r\nHost: %b\r\nContent-Length: 4000000\r\n\r\n" % (url.raw_path, url.netloc)
         caller.sendall(head + bytes(2_000_000))
@@ -107,7 +106,7 @@ def test_an_unsigned_form_is_not_written_to_disk(stores):
         )
 
     before = written()
-    with connection(stores) as caller, contextlib.suppress(ConnectionError):
+    with stores.connection() as caller, contextlib.suppress(ConnectionError, ssl.SSLError):
         caller.sendall(
             b"POST /kinmul HTTP/1.1\r\nHost: store\r\nContent-Length: 1000000000000\r\n"
             b"Content-Type: multipart/form-data; boundary=b\r\n\r\n"

@@ -32,9 +32,7 @@ async def stack():
 async def worker(stack, machine, routes=None, config=CONFIG, **fields):
     inputs = AsyncMock()
     routes = routes or Confirmations(SimpleNamespace(inputs=inputs)).routes()
-    server = http.HttpServer(
-        CONFIG.secrets.pool_key, None, routes, optional_tls=tls.control_context(config, server=True)
-    )
+    server = http.HttpServer(CONFIG.secrets.pool_key, tls.pool_context(config, server=True), routes)
     port = await server.start("127.0.0.1", 0)
     stack.push_async_callback(server.close)
     fields = {"protocol": PROTOCOL, "quarantined": None, "draining": False} | fields

@@ -28,18 +28,15 @@ async def handle(method: str, payload: bytes) -> bytes:
 
 @pytest.fixture
 async def port():
-    """Of a worker in a cluster without TLS."""
     sockets = {calls.ROUTE: calls.Answerer(ACTOR, handle).serve}
-    server = http.HttpServer(KEY, None, {}, sockets, tls.control_context(CONFIG, server=True))
+    server = http.HttpServer(KEY, tls.pool_context(CONFIG, server=True), {}, sockets)
     yield await server.start("127.0.0.1", 0)
     await server.close()
 
 
 @contextlib.asynccontextmanager
 async def line_to(port, key=KEY, actor=ACTOR, config=CONFIG):
-    async with aiohttp.ClientSession(
-        connector=aiohttp.TCPConnector(ssl=tls.control_context(config))
-    ) as client:
+    async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=tls.pool_context(config))) as client:
         with contextlib.closing(
             calls.Line(client, key, f"127.0.0.1:{port}", actor, asyncio.Lock(), lambda: None)
         ) as line:
@@ -66,7 +63,7 @@ async def test_no_call_is_taken_without_tls(port):
     target = "/calls/a%20worker%2F12ab"
     headers = {"Authorization": http.signature(KEY, "GET", target)}
     async with aiohttp.ClientSession(headers=headers) as client:
-        with pytest.raises(aiohttp.WSServerHandshakeError, match="403"):
+        with pytest.raises(aiohttp.ClientConnectionError):
             await client.ws_connect(f"http://127.0.0.1:{port}{target}")
 
 

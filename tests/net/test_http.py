@@ -20,17 +20,17 @@ from kinmul.protocol.tasks import Address
 from kinmul.worker import peers
 from tests.cluster import local_configuration
 
-PLAIN = local_configuration({})
-SECURE = msgspec.structs.replace(PLAIN, pool_tls=certificates.new_authority("test", []))
+DEFAULT = local_configuration({})
+ISSUED = msgspec.structs.replace(DEFAULT, pool_tls=certificates.new_authority("test", []))
 LARGE = os.urandom(2_500_000)
 TAG = Tag("job", "plan", 1, 2, 3, 4, 5)
 
-either = pytest.mark.parametrize("config", [PLAIN, SECURE], ids=["plain", "TLS"])
+either = pytest.mark.parametrize("config", [DEFAULT, ISSUED], ids=["self-issued", "issued"])
 
 
 @contextlib.asynccontextmanager
 async def serving(config, routes):
-    server = http.HttpServer("key", tls.server_context(config), routes)
+    server = http.HttpServer("key", tls.pool_context(config, server=True), routes)
     try:
         yield await server.start("127.0.0.1", 0)
     finally:
@@ -39,7 +39,7 @@ async def serving(config, routes):
 
 @contextlib.asynccontextmanager
 async def asking(config, key="key"):
-    client = http.HttpClient(key, tls.client_context(config))
+    client = http.HttpClient(key, tls.pool_context(config))
     try:
         yield client
     finally:
@@ -60,7 +60,7 @@ async def test_answers_that_cannot_have_a_body_end():
     async def nothing(_):
         return http.Reply(204)
 
-    async with serving(PLAIN, {("GET", "/"): nothing}) as port, asking(PLAIN) as client:
+    async with serving(DEFAULT, {("GET", "/"): nothing}) as port, asking(DEFAULT) as client:
         assert [(await get(client, port)).status for _ in range(3)] == [204] * 3
 
 
@@ -83,29 +83,27 @@ async def test_nothing_is_served_without_the_key(config):
     assert not served
 
 
-async def test_an_impostor_learns_neither_the_key_nor_how_to_make_other_requests():
+async def test_a_signature_opens_only_its_own_path():
     async def secret(_):
         return http.Reply(200, b"genotypes")
 
-    async with serving(PLAIN, {("GET", "/{name}"): secret}) as port, asking(PLAIN) as client:
-        with socket.create_server(("127.0.0.1", 0)) as impostor:
-            with pytest.raises(Unreachable):
-                await get(client, impostor.getsockname()[1], "/one", silence_s=0.5)
-            with impostor.accept()[0] as connection:
-                overheard = connection.recv(10_000)
-        assert b"key" not in overheard
-        for target, status in [(b"/one", b"200"), (b"/two", b"401")]:
-            reader, writer = await asyncio.open_connection("127.0.0.1", port)
-            writer.write(overheard.replace(b"/one", target))
+    signature = http.signature("key", "GET", "/one")
+    async with serving(DEFAULT, {("GET", "/{name}"): secret}) as port:
+        for target, status in [("/one", b"200"), ("/two", b"401")]:
+            reader, writer = await asyncio.open_connection("127.0.0.1", port, ssl=tls.pool_context(DEFAULT))
+            writer.write(f"GET {target} HTTP/1.1\r\nHost: w\r\nAuthorization: {signature}\r\n\r\n".encode())
             assert (await reader.readline()).split()[1] == status
             writer.close()
 
 
 async def test_with_tls_the_key_alone_is_not_enough():
-    served, stranger = [], msgspec.structs.replace(PLAIN, pool_tls=certificates.new_authority("stranger", []))
-    ours_trusted = msgspec.structs.replace(stranger.pool_tls, authority=SECURE.pool_tls.authority)
-    async with serving(SECURE, {("GET", "/"): served.append}) as port:
-        for config in (PLAIN, stranger, msgspec.structs.replace(PLAIN, pool_tls=ours_trusted)):
+    served, stranger = (
+        [],
+        msgspec.structs.replace(DEFAULT, pool_tls=certificates.new_authority("stranger", [])),
+    )
+    ours_trusted = msgspec.structs.replace(stranger.pool_tls, authority=ISSUED.pool_tls.authority)
+    async with serving(ISSUED, {("GET", "/"): served.append}) as port:
+        for config in (DEFAULT, stranger, msgspec.structs.replace(DEFAULT, pool_tls=ours_trusted)):
             async with asking(config) as client:
                 with pytest.raises(Unreachable):
                     await get(client, port)
@@ -121,7 +119,7 @@ async def test_both_ends_bound_the_requests_in_flight(monkeypatch):
         await release.wait()
         return http.Reply(200)
 
-    async with serving(PLAIN, {("GET", "/"): hold}) as port, asking(PLAIN) as one, asking(PLAIN) as two:
+    async with serving(DEFAULT, {("GET", "/"): hold}) as port, asking(DEFAULT) as one, asking(DEFAULT) as two:
         replies = asyncio.gather(*(get(one, port) for _ in range(100)), get(two, port))
         await until(lambda: len(held) == http.MAX_SERVING)
         assert (await get(two, port)).status == 503
@@ -138,8 +136,9 @@ async def test_a_frozen_reader_loses_its_place(monkeypatch):
         began.set()
         return http.Reply(200, bytes(50_000_000))
 
-    async with serving(PLAIN, {("GET", "/"): huge}) as port, asking(PLAIN) as client, asyncio.timeout(30):
-        with socket.create_connection(("127.0.0.1", port)) as frozen:
+    async with serving(DEFAULT, {("GET", "/"): huge}) as port, asking(DEFAULT) as client, asyncio.timeout(30):
+        wrap = tls.pool_context(DEFAULT).wrap_socket
+        with await asyncio.to_thread(wrap, socket.create_connection(("127.0.0.1", port))) as frozen:
             signature = http.signature("key", "GET", "/")
             frozen.sendall(f"GET / HTTP/1.1\r\nHost: x\r\nAuthorization: {signature}\r\n\r\n".encode())
             await began.wait()
@@ -157,7 +156,7 @@ async def main(config, count=itertools.count(1)):
         number = next(count)
         await asyncio.sleep(float(request.query.get("hold", 0)))
         return http.Reply(200, str(number).encode())
-    server = http.HttpServer("key", tls.server_context(config), {("GET", "/"): handle})
+    server = http.HttpServer("key", tls.pool_context(config, server=True), {("GET", "/"): handle})
     print(await server.start("127.0.0.1", 0), flush=True)
     await asyncio.Event().wait()
 
@@ -192,20 +191,20 @@ async def test_a_thawed_server_does_not_work_through_abandoned_requests(config):
 async def test_pieces_arrive_as_they_were_sent(count):
     sent = [seal(TAG, LARGE), seal(msgspec.structs.replace(TAG, epoch=0), b"stale")][:count]
     routes = peers.routes(None, lambda tag: asyncio.sleep(0, {TAG: sent}[tag]), None)
-    async with serving(PLAIN, routes) as port, asking(PLAIN) as client:
+    async with serving(DEFAULT, routes) as port, asking(DEFAULT) as client:
         assert await peers.Peers(client).piece(Address("peer", "127.0.0.1", port), TAG, 30) == sent
 
 
 async def test_a_worker_tells_what_it_has_sent_to_the_store():
     routes = peers.routes(None, None, SimpleNamespace(bytes_sent=3, bytes_confirmed=2))
-    async with serving(PLAIN, routes) as port, asking(PLAIN) as client:
+    async with serving(DEFAULT, routes) as port, asking(DEFAULT) as client:
         reply = await get(client, port, "/store-traffic")
     assert msgspec.json.decode(reply.body) == {"bytes_sent": 3, "bytes_confirmed": 2}
 
 
 async def test_a_frozen_peer_is_given_up_and_remembered():
     with socket.create_server(("127.0.0.1", 0)) as frozen:  # the kernel accepts, and nobody reads
-        async with asking(PLAIN) as client:
+        async with asking(DEFAULT) as client:
             ours, peer = peers.Peers(client), Address("peer", *frozen.getsockname())
             with pytest.raises(Unavailable):
                 await ours.piece(peer, TAG, 0.1)

@@ -289,4 +289,4 @@ def test_a_certificate_from_another_key_is_not_trusted(cluster):
         socket.create_connection((head.host, head.driver_ports[0]), 60) as connection,
         pytest.raises(OSError, match="CERTIFICATE_VERIFY_FAILED"),
     ):
-        tls.control_context(other).wrap_socket(connection)
+        tls.pool_context(other).wrap_socket(connection)

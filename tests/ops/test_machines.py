@@ -116,11 +116,11 @@ def _turns_strangers_away(config):
     with pytest.raises(httpx.ConnectError, match="CERTIFICATE_VERIFY_FAILED"):
         httpx.get(f"{layout.urls(config)[0]}/healthz", trust_env=False)
     config = self_certified(config, config.nodes_of("coordinator")[0])
-    other = tls.client_context(replace(config, pool_tls=certificates.new_authority("other", [])))
+    other = tls.pool_context(replace(config, pool_tls=certificates.new_authority("other", [])))
     other.load_verify_locations(cadata=config.pool_tls.authority)
     worker, head = members.registered(config)[0], config.nodes_of("head")[0]
     for address in [(node.host, node.port + offset) for node in (worker, head) for offset in (0, 1)]:
-        assert _is_spoken_to(address, tls.client_context(config)), address
+        assert _is_spoken_to(address, tls.pool_context(config)), address
         assert not _is_spoken_to(address, other), address
 
 

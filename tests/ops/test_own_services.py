@@ -36,6 +36,7 @@ def own_s3(tmp_path):
     with Stores.of(tmp_path / "s3", 1, "bucket=genotypes") as stores:
         yield {
             "external.store_endpoint": stores.config.store_urls[0],
+            "external.store_authority": stores.authority,
             "bucket": stores.config.bucket,
             "secrets.store_access_key": stores.config.secrets.store_access_key,
             "secrets.store_secret_key": stores.config.secrets.store_secret_key,

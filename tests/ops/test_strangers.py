@@ -1,7 +1,6 @@
 """What somebody without a token can get: another account of the machine, or anybody who can connect."""
 
 import contextlib
-import os
 import resource
 import socket
 import stat
@@ -21,7 +20,6 @@ from kinmul.ledger import connect
 from kinmul.net import tls
 from kinmul.ops import layout
 from kinmul.ops.admin import admin_client
-from kinmul.supervision import ports
 from tests import health, logs
 from tests.cluster import KINMUL, Cluster, local_configuration, wait_until
 from tests.ops.products import multiplies
@@ -109,14 +107,6 @@ def test_the_ledgers_password_is_not_sent_to_a_listener_that_asks_for_it():
     assert heard and config.secrets.ledger_password.encode() not in b"".join(heard)
 
 
-def test_a_listener_of_another_account_is_not_taken_for_ones_own(monkeypatch):
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        assert ports.is_own(*server.getsockname())
-        other = os.geteuid() + 1
-        monkeypatch.setattr(os, "geteuid", lambda: other)
-        assert not ports.is_own(*server.getsockname())
-
-
 @pytest.mark.parametrize("role", ["coordinator", "store", "worker"])
 def test_a_dead_nodes_port_is_kept_from_others(cluster, role):
     node = cluster.role(role)[0]
@@ -145,7 +135,7 @@ def test_half_sent_requests_leave_descriptors_for_jobs_and_users(cluster, role):
     node = cluster.config.nodes_of(role)[0]
     port = node.driver_ports[0] if role == "head" else node.port
     url = f"{'https' if role == 'head' else 'http'}://{node.host}:{port}/v1/jobs"
-    server, trust = listener_of(cluster, port), tls.control_context(cluster.config)
+    server, trust = listener_of(cluster, port), tls.pool_context(cluster.config)
     limits = server.rlimit(resource.RLIMIT_NOFILE)
     with contextlib.ExitStack() as held:
         held.callback(server.rlimit, resource.RLIMIT_NOFILE, limits)

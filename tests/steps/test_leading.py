@@ -11,7 +11,6 @@ from msgspec.structs import replace
 from kinmul.data import chunks
 from kinmul.data.packing import pack
 from kinmul.errors import Unavailable
-from kinmul.net.http import HttpServer
 from kinmul.planning.memory import MemoryBudget
 from kinmul.protocol.steps import Ask, Crew, Fetch, Lead, MakeSketch, Slice
 from kinmul.protocol.tasks import Address
@@ -22,6 +21,7 @@ from kinmul.worker.steps import asking, checking, leading, spreading
 from kinmul.worker.steps.holding import Holder
 from kinmul.worker.steps.links import Links, Reply
 from kinmul.worker.steps.shares import ShareMemory
+from tests.net import pool as ends
 from tests.steps.local import Pca, populations, run
 from tests.steps.test_asking import facts, plan, pool
 
@@ -136,10 +136,10 @@ async def test_a_call_must_be_signed_itself_and_its_answer_must_be_whole():
     async def grant(wish):
         return answers[wish.piece]
 
-    server = HttpServer("key", None, Links("there", "key", None, grant).routes())
+    server = ends.server(Links("there", "key", ends.CALLING, grant).routes())
     there, links = (
         Address("there", "127.0.0.1", await server.start("127.0.0.1", 0)),
-        Links("here", "key", None, grant),
+        Links("here", "key", ends.CALLING, grant),
     )
     assert (await links.call(there, Fetch("j", b"whole"))).body == b"a piece"
     with pytest.raises(Unavailable, match="reply of there was damaged"):

@@ -5,11 +5,12 @@ import re
 import threading
 from collections.abc import Iterator
 from dataclasses import dataclass
-from http.client import HTTPConnection, HTTPResponse
+from http.client import HTTPResponse, HTTPSConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import unquote, urlsplit
 
 from kinmul.store.keys import DATA
+from tests.store.rig import Stores
 
 _FRAMING = ("connection", "content-length", "transfer-encoding")
 
@@ -36,9 +37,10 @@ class Request:
 class LateProxy:
     """Keeps the first `late` request for each key of data, and hangs up. Its repeat goes through."""
 
-    def __init__(self, upstream: str, late: str) -> None:
+    def __init__(self, upstream: Stores, late: str) -> None:
         self.url = ""
-        self._upstream, self._late = urlsplit(upstream).netloc, late
+        self._upstream, self._late = urlsplit(upstream.url("store-0")).netloc, late
+        self._trust = upstream.trust
         self._lock = threading.Lock()
         self._seen: list[Request] = []
         self._held: list[Request] = []
@@ -80,7 +82,9 @@ class LateProxy:
             return holding
 
     def forward(self, request: Request) -> tuple[HTTPResponse, bytes]:
-        with contextlib.closing(HTTPConnection(self._upstream, timeout=120)) as connection:
+        with contextlib.closing(
+            HTTPSConnection(self._upstream, timeout=120, context=self._trust)
+        ) as connection:
             connection.request(request.method, request.target, request.body or None, request.headers)
             answer = connection.getresponse()
             return answer, answer.read()
@@ -118,7 +122,7 @@ class _Handler(BaseHTTPRequestHandler):
 
 
 @contextlib.contextmanager
-def late_proxy(upstream: str, late: str) -> Iterator[LateProxy]:
+def late_proxy(upstream: Stores, late: str) -> Iterator[LateProxy]:
     with _Server(("127.0.0.1", 0), _Handler) as server:
         server.proxy = LateProxy(upstream, late)
         server.proxy.url = f"http://127.0.0.1:{server.server_port}"

@@ -6,6 +6,8 @@ import json
 import os
 import shutil
 import signal
+import socket
+import ssl
 import subprocess
 import sys
 import time
@@ -20,6 +22,7 @@ from obstore.store import S3Store
 
 from kinmul.bundled.ceph import reports, rules
 from kinmul.config import Config, Node
+from kinmul.net import tls
 from kinmul.ops import configure
 from kinmul.store import keys
 from kinmul.store.client import Store, connect
@@ -89,6 +92,19 @@ class Stores:
 
     def url(self, name: str) -> str:
         return self.config.store_urls[self.names.index(name)]
+
+    @property
+    def authority(self) -> str:
+        return tls.for_store(self.config).authority
+
+    @property
+    def trust(self) -> ssl.SSLContext:
+        return ssl.create_default_context(cadata=self.authority)
+
+    def connection(self, name: str = "store-0") -> ssl.SSLSocket:
+        node = self.node(name)
+        plain = socket.create_connection((node.host, node.port), DEADLINE_S)
+        return self.trust.wrap_socket(plain, server_hostname=node.host)
 
     def bucket(self, name: str) -> S3Store:
         """Single attempts at one node."""

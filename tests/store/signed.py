@@ -1,4 +1,4 @@
-"""Signed URLs of a store, with which tests speak plain HTTP to it. Researchers only ever get a gateway's."""
+"""Signed URLs of a store, for tests that send it their own requests. Researchers get only a gateway's."""
 
 from datetime import timedelta
 

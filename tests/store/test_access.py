@@ -42,7 +42,7 @@ OWN_KEY = {  # with which nobody else could read the object
 EVERYBODY = "http://acs.amazonaws.com/groups/global/AllUsers"
 
 
-FOLDER, CEPH = ["plain", "tls"], ["ceph", "ceph with tls"]
+FOLDER, CEPH = ["folder", "folder with tls"], ["ceph", "ceph with tls"]
 on_a_folder = pytest.mark.parametrize("stores", FOLDER, indirect=True)
 on_ceph = pytest.mark.parametrize("stores", CEPH, indirect=True)
 
@@ -59,8 +59,7 @@ def stores(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFact
 
 @pytest.fixture
 def http(stores: Stores) -> Iterator[httpx.Client]:
-    tls = stores.config.tls
-    with httpx.Client(verify=ssl.create_default_context(cadata=tls.authority) if tls else True) as http:
+    with httpx.Client(verify=stores.trust) as http:
         yield http
 
 
@@ -211,7 +210,7 @@ def test_cephs_own_ports_want_its_key_and_with_tls_encryption(stores: Stores, tm
     assert lists_objects()
     assert not lists_objects(f"--keyring={other}")
     assert not lists_objects("--auth-client-required=none")
-    assert lists_objects("--ms-client-mode=crc") == (not stores.config.tls)
+    assert not lists_objects("--ms-client-mode=crc")
 
 
 async def test_a_signed_put_writes_its_size_to_its_staging_key_and_nothing_else(
@@ -255,7 +254,7 @@ async def test_a_signed_put_writes_its_size_to_its_staging_key_and_nothing_else(
 async def test_a_signed_get_reads_its_key_until_it_expires(stores: Stores, http: httpx.Client) -> None:
     store = Store(stores.config)
     [[url, *_]], [[brief, *_]] = await download_urls(store, [KEY], 60), await download_urls(store, [KEY], 1)
-    assert url.startswith("https:" if stores.config.tls else "http:")
+    assert url.startswith("https:")
     assert http.get(url).content == SECRET
     assert http.get(url.replace(KEY, f"{keys.PROBES}{NAME}")).status_code == 403
     assert http.put(url, content=b"x").status_code == 403

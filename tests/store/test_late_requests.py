@@ -128,7 +128,7 @@ def lose_and_repair(site: Site, job: kinmul.Job) -> None:
 
 
 def test_deletes_that_are_held_until_the_same_data_has_come_back_remove_none_of_it(s3: Stores):
-    with late_proxy(s3.config.store_urls[0], "DELETE") as proxy, site_on(s3, proxy) as site:
+    with late_proxy(s3, "DELETE") as proxy, site_on(s3, proxy) as site:
         client, api = site.cluster.connect(), Caller(site.cluster)
         a, b, copy = client.cohort(upload_with_key(api, A, "a")), client.upload(B), client.upload(B)
         derived, keyed = b.filter(maf=0.3), archived(client.submit(a, key="job"))
@@ -162,7 +162,7 @@ def test_deletes_that_are_held_until_the_same_data_has_come_back_remove_none_of_
 
 def test_a_backup_is_restored_only_out_of_reach_of_the_deletes_that_came_after_it(s3: Stores, tmp_path: Path):
     folder = tmp_path / "backups"
-    with late_proxy(s3.config.store_urls[0], "DELETE") as proxy:
+    with late_proxy(s3, "DELETE") as proxy:
         with site_on(s3, proxy) as lost:
             client = lost.cluster.connect()
             job = archived(client.submit(cohort := client.upload(A)))
@@ -189,7 +189,7 @@ def test_a_backup_is_restored_only_out_of_reach_of_the_deletes_that_came_after_i
 def test_what_late_puts_bring_back_is_deleted_again(s3: Stores, years_late: bool):
     """The tombstones' own scans must do it in one case, and the listing of the bucket in the other."""
     policy = {"erase_within_s": 20} if years_late else {}
-    with late_proxy(s3.config.store_urls[0], "PUT") as proxy, site_on(s3, proxy, **policy) as site:
+    with late_proxy(s3, "PUT") as proxy, site_on(s3, proxy, **policy) as site:
         client = site.cluster.connect()
         job = archived(client.submit(cohort := client.upload(A)))
         site.delete(job, cohort)
@@ -204,7 +204,7 @@ def test_what_late_puts_bring_back_is_deleted_again(s3: Stores, years_late: bool
 def test_a_complete_upload_takes_no_more_chunks_and_its_client_still_gets_the_cohort(
     s3: Stores, monkeypatch: pytest.MonkeyPatch
 ):
-    with late_proxy(s3.config.store_urls[0], "DELETE") as proxy, site_on(s3, proxy) as site:
+    with late_proxy(s3, "DELETE") as proxy, site_on(s3, proxy) as site:
         client, api, put = site.cluster.connect(), Caller(site.cluster), Sender.put
         [data], overtaken = packed_chunks(A), []
 

@@ -16,10 +16,10 @@ from tests.store.signed import upload_urls
 PROMPT_S = 15  # sooner than stalled connections are given up on
 
 
-def stall(store: Store, key: str, size: int) -> socket.socket:
-    [[signed]] = upload_urls(store, [(key, size)], 600)
+def stall(stores: Stores, key: str, size: int) -> socket.socket:
+    [[signed]] = upload_urls(Store(stores.config), [(key, size)], 600)
     url = httpx.URL(signed)
-    connection = socket.create_connection((url.host, url.port))
+    connection = stores.connection()
     head = b"PUT %s HTTP/1.1\r\nHost: %s\r\nContent-Length: %d\r\n\r\n" % (url.raw_path, url.netloc, size)
     connection.sendall(head + b"x")
     return connection
@@ -30,8 +30,8 @@ async def test_uploaders_that_stall_hold_up_nobody(tmp_path: Path, count: int, s
     with Stores.of(tmp_path, 1) as stores, contextlib.ExitStack() as connections:
         store, key = Store(stores.config, deadline_s=PROMPT_S), keys.staged("bystander", 0)
         for index in range(count):
-            connections.enter_context(stall(store, keys.staged("stalled", index), size))
+            connections.enter_context(stall(stores, keys.staged("stalled", index), size))
         assert await unreadable(store, await fill(store, "beside", 20)) == []
         [[url]] = upload_urls(store, [(key, 9)], 60)
-        httpx.put(url, content=b"genotypes", timeout=PROMPT_S).raise_for_status()
+        httpx.put(url, verify=stores.trust, content=b"genotypes", timeout=PROMPT_S).raise_for_status()
         assert await store.get(key) == b"genotypes"

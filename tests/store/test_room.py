@@ -122,7 +122,7 @@ async def test_a_disk_filled_by_someone_else_loses_nothing(tmp_path: Path) -> No
         hog = asyncio.to_thread(subprocess.run, ["fallocate", "-l", "1G", image.point / "hog"])
         await asyncio.gather(write_until_refused(), hog)
         [[url]] = upload_urls(store, [(keys.staged("cohort", 0), 1)], 60)
-        assert "<Code>QuotaExceeded<" in httpx.put(url, content=b"x").text
+        assert "<Code>QuotaExceeded<" in httpx.put(url, verify=stores.trust, content=b"x").text
         assert await unreadable(store, objects) == []
         (image.point / "hog").unlink()
         await until(lambda: takes_a_write(store))

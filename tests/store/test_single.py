@@ -68,8 +68,8 @@ async def test_deleting_a_prefix_takes_all_its_pages_and_spares_its_neighbour(
 async def test_signed_urls_carry_a_chunk_in_and_out(store: Store) -> None:
     key = keys.staged("cohort", 0)
     [[put]], [[get]] = upload_urls(store, [(key, 9)], 60), await download_urls(store, [key], 60)
-    httpx.put(put, content=b"genotypes").raise_for_status()
-    answer = httpx.get(get, headers={"Origin": "http://page.invalid"})
+    httpx.put(put, verify=stores.trust, content=b"genotypes").raise_for_status()
+    answer = httpx.get(get, verify=stores.trust, headers={"Origin": "http://page.invalid"})
     assert answer.content == b"genotypes"
     assert answer.headers["Access-Control-Allow-Origin"] in ("*", "http://page.invalid")
 
@@ -77,7 +77,7 @@ async def test_signed_urls_carry_a_chunk_in_and_out(store: Store) -> None:
 async def test_an_uploads_headers_are_not_stored_at_any_length(store: Store) -> None:
     """They count against no quota."""
     [[url]] = upload_urls(store, [(key := keys.staged("headers", 0), 4)], 600)
-    with httpx.Client(timeout=120, trust_env=False) as http:
+    with httpx.Client(verify=stores.trust, timeout=120, trust_env=False) as http:
         http.put(url, content=b"four", headers={"Content-Type": "a" * 2000}).raise_for_status()
         for name in ("Content-Type", "Content-Disposition", "Cache-Control", "Content-Language"):
             with contextlib.suppress(httpx.TransportError):  # the refusal closes the connection
@@ -140,14 +140,14 @@ async def test_calls_wait_out_a_kill_and_a_restart(stores: Stores, store: Store)
 
 
 async def test_an_operators_own_s3_serves_in_place_of_the_nodes(stores: Stores) -> None:
-    external = External(store_endpoint=stores.url(NAME))
+    external = External(store_endpoint=stores.url(NAME), store_authority=stores.authority)
     config = msgspec.structs.replace(stores.config, nodes=(), external=external)
     store = Store(config)
     assert await unreadable(store, await fill(store, "external", 3)) == []
     [[url]] = upload_urls(store, [(keys.staged("external", 0), 1)], 60)
-    assert httpx.put(url, content=b"xx").status_code == 403
-    assert httpx.put(url, content=iter([b"of no stated length"])).is_client_error
-    httpx.put(url, content=b"x").raise_for_status()
+    assert httpx.put(url, verify=stores.trust, content=b"xx").status_code == 403
+    assert httpx.put(url, verify=stores.trust, content=iter([b"of no stated length"])).is_client_error
+    httpx.put(url, verify=stores.trust, content=b"x").raise_for_status()
     await store.delete_prefix("tables/external/")
     assert await store.keys("tables/external/") == []
     assert await asyncio.to_thread(durability.problems, config) == []

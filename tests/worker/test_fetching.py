@@ -21,6 +21,7 @@ from kinmul.worker.inputs.fetching import Fetcher
 from kinmul.worker.resources.turns import Effort
 from tests import matrices
 from tests.cluster import running, wait_until
+from tests.net import pool
 
 CHUNK = b"genotypes" * 1000
 
@@ -52,13 +53,13 @@ async def stack():
 
 
 async def serve(stack, name, holder, *has):
-    server = http.HttpServer("key", None, peers.routes(holder, None, None, *has))
+    server = pool.server(peers.routes(holder, None, None, *has))
     stack.push_async_callback(server.close)
     return Address(name, "127.0.0.1", await server.start("127.0.0.1", 0))
 
 
 def connect(stack):
-    client = http.HttpClient("key", None)
+    client = pool.client()
     stack.push_async_callback(client.close)
     return peers.Peers(client)
 

@@ -4,11 +4,11 @@ import asyncio
 import contextlib
 from unittest.mock import Mock
 
-from kinmul.net import http
 from kinmul.protocol.replies import WHOLE, Tag, seal
 from kinmul.protocol.tasks import Address
 from kinmul.worker import peers
 from kinmul.worker.resources.room import Room
+from tests.net import pool
 
 TAG = Tag("job", "plan", 1, 0, WHOLE, 0, 7)
 
@@ -63,8 +63,8 @@ async def test_a_piece_takes_room_only_once_it_exists_and_stays_with_its_maker_u
         return [seal(tag, bytes(1 << 20))]
 
     async with contextlib.AsyncExitStack() as stack:
-        server = http.HttpServer("key", None, peers.routes(Mock(), pieces, Mock()))
-        others = peers.Peers(http.HttpClient("key", None))
+        server = pool.server(peers.routes(Mock(), pieces, Mock()))
+        others = peers.Peers(pool.client())
         stack.push_async_callback(server.close)
         stack.push_async_callback(others.close)
         maker = Address("maker", "127.0.0.1", await server.start("127.0.0.1", 0))

@@ -7,11 +7,11 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from kinmul.errors import Unavailable
-from kinmul.net import http
 from kinmul.protocol import tasks
 from kinmul.protocol.replies import Tag
 from kinmul.protocol.tasks import Address
 from kinmul.worker import peers
+from tests.net import pool
 
 
 async def trickle(reader, writer):
@@ -27,8 +27,8 @@ async def trickle(reader, writer):
 async def test_a_piece_that_comes_as_a_trickle_is_given_up(monkeypatch):
     monkeypatch.setattr(peers, "TRICKLE_TIMEOUTS", 0.01)
 
-    async with await asyncio.start_server(trickle, "127.0.0.1", 0) as server:
-        others = peers.Peers(http.HttpClient("key", None))
+    async with await asyncio.start_server(trickle, "127.0.0.1", 0, ssl=pool.SERVING) as server:
+        others = peers.Peers(pool.client())
         slow = Address("slow", *server.sockets[0].getsockname())
         with pytest.raises(Unavailable, match="trickle"):
             await asyncio.wait_for(others.piece(slow, Tag("job", "plan", 1, 0, 0, 0, 0), 30), 60)
@@ -40,8 +40,8 @@ async def peer_whose_pieces_are_coming():
     async def coming(_):
         await asyncio.sleep(0.01)
 
-    server = http.HttpServer("key", None, peers.routes(AsyncMock(), coming, Mock()))
-    others = peers.Peers(http.HttpClient("key", None))
+    server = pool.server(peers.routes(AsyncMock(), coming, Mock()))
+    others = peers.Peers(pool.client())
     yield others, Address("peer", "127.0.0.1", await server.start("127.0.0.1", 0))
     await others.close()
     await server.close()
@@ -58,7 +58,7 @@ async def test_a_piece_that_is_for_ever_coming_is_reported(monkeypatch):
 async def test_a_probe_reaches_only_those_that_send_a_whole_sample(monkeypatch):
     async with (
         peer_whose_pieces_are_coming() as (others, sound),
-        await asyncio.start_server(trickle, "127.0.0.1", 0) as server,
+        await asyncio.start_server(trickle, "127.0.0.1", 0, ssl=pool.SERVING) as server,
     ):
         monkeypatch.setattr(tasks, "PROBE_S", 0.3)
         assert await others.reach([Address("slow", *server.sockets[0].getsockname())]) == [False]
@@ -74,8 +74,8 @@ async def test_a_reader_that_was_paused_asks_again_before_it_says_that_a_piece_i
         return next(answers)
 
     monkeypatch.setattr(peers, "time", Mock(monotonic=lambda: clock[0]))
-    server = http.HttpServer("key", None, peers.routes(AsyncMock(), then_gone, Mock()))
-    others = peers.Peers(http.HttpClient("key", None))
+    server = pool.server(peers.routes(AsyncMock(), then_gone, Mock()))
+    others = peers.Peers(pool.client())
     try:
         peer = Address("peer", "127.0.0.1", await server.start("127.0.0.1", 0))
         assert await others.piece(peer, Tag("job", "plan", 1, 0, 0, 0, 0), 30) == []

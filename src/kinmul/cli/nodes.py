@@ -55,11 +55,11 @@ def up(
     replicated: Annotated[
         bool, typer.Option("--replicated", help="Survive the loss of any one node.")
     ] = False,
-    # It encrypts all traffic. It is off since `up` keeps to loopback, and a megabyte between workers took
-    # 1.80 ms of CPU against 0.88. Turn it on if strangers share the machine, or to try a production set-up.
-    # See journal/http-between-workers.md.
+    # It also encrypts the API, the gateways and the ledger. It is off since `up` keeps to loopback, browsers
+    # would warn, and it takes the distribution's PostgreSQL. Turn it on if strangers share the machine and
+    # you use `curl`, or to try a production set-up. See journal/tls-between-all-nodes.md.
     tls: Annotated[
-        bool, typer.Option("--tls", help="Use TLS, as a cluster of several machines does.")
+        bool, typer.Option("--tls", help="Serve the API over TLS, as a cluster of several machines does.")
     ] = False,
     settings: Settings = None,
 ) -> None:

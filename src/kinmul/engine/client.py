@@ -125,7 +125,7 @@ class Engine:
 
     @cached_property
     def _client(self) -> aiohttp.ClientSession:
-        connector = aiohttp.TCPConnector(limit=0, ssl=tls.control_context(self._config))
+        connector = aiohttp.TCPConnector(limit=0, ssl=tls.pool_context(self._config))
         return aiohttp.ClientSession(connector=connector, cookie_jar=aiohttp.DummyCookieJar())
 
     async def _stay_connected(self, url: str) -> None:

@@ -275,7 +275,7 @@ async def _keeps_running(config: Config, node: Node, index: int) -> bool:
     url = f"{messages.driver_urls(node)[index % node.drivers]}/nodes/none"
     with contextlib.suppress(TimeoutError, ClientError, msgspec.DecodeError):
         async with asyncio.timeout(PEER_S), ClientSession(headers=messages.authorization(config)) as http:
-            answer = await http.get(url, ssl=tls.control_context(config))
+            answer = await http.get(url, ssl=tls.pool_context(config))
             return not msgspec.json.decode(await answer.read(), type=Status).leaving
     return False
 
@@ -319,7 +319,7 @@ async def run(config: Config, node: Node, index: int, start_worker: StartWorker)
     await runner.setup()
     port = node.driver_ports[index]
     assert runner.server
-    driver.listener.start(node.host, port, runner.server, tls.control_context(config, server=True))
+    driver.listener.start(node.host, port, runner.server, tls.pool_context(config, server=True))
     with contextlib.suppress(asyncio.CancelledError):
         await following
     if config.external.ray_address:

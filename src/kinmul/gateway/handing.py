@@ -31,8 +31,7 @@ class Keepers:
         ip = socket.gethostbyname(node.host)
         self._machine = node.name if ipaddress.ip_address(ip).is_loopback else ip  # as workers name theirs
         self._members = members
-        # Always with TLS, since anybody can listen at a dead worker's port.
-        self._http = http.HttpClient(config.secrets.pool_key, tls.control_context(config)).unbounded()
+        self._http = http.HttpClient(config.secrets.pool_key, tls.pool_context(config)).unbounded()
         # A frozen worker can hold up every chunk that is under way, and each of those needs a backup.
         self._policy = Policy("worker", min_delay_s=LATE_S, burst=AT_ONCE, in_flight=AT_ONCE)
         self._homes, self._counters = Homes(()), set[str]()

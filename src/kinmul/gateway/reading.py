@@ -47,7 +47,7 @@ class Reader:
 
     def __init__(self, config: Config, segments: Segments, store: Store) -> None:
         self._segments, self._store = segments, store
-        self._workers = http.HttpClient(config.secrets.pool_key, tls.client_context(config))
+        self._workers = http.HttpClient(config.secrets.pool_key, tls.pool_context(config))
         # A frozen holder can hold up every read that is under way, and each of those needs a backup.
         self._policy = Policy("holder", min_delay_s=LATE_S, burst=2 * AT_ONCE, in_flight=http.MAX_ASKING)
 

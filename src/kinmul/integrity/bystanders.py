@@ -61,7 +61,7 @@ class Caller:
 
     def __init__(self, config: Config) -> None:
         self._key = config.secrets.pool_key
-        self._client = http.HttpClient(self._key, tls.client_context(config)).unbounded()
+        self._client = http.HttpClient(self._key, tls.pool_context(config)).unbounded()
 
     async def exchange(self, worker: Member, ledger: str, number: int) -> int | None:
         """Tells the worker a number. Returns the one that it had, or None if it does not answer."""

@@ -1,7 +1,6 @@
 """A coordinator's calls to one worker, over a WebSocket that it keeps open on that worker's port.
 
-Calls decide which tiles count, so they use TLS even in a cluster that otherwise has none: whoever has taken a
-dead worker's port can neither hear nor answer them. `worker/steps/links.py` has calls between workers.
+`worker/steps/links.py` has calls between workers.
 """
 
 import asyncio
@@ -79,15 +78,13 @@ class Line:
         dialling: asyncio.Lock,
         lost: Callable[[], None],
         route: str = ROUTE,
-        *,
-        has_tls: bool = True,
     ) -> None:
         """`client` must have the pool's TLS, and all lines share `dialling`.
 
         `lost` is called whenever an open connection ends.
         """
         target = route.format(actor=quote(actor, safe=""))
-        self._url = URL(f"{'https' if has_tls else 'http'}://{endpoint}{target}", encoded=True)
+        self._url = URL(f"https://{endpoint}{target}", encoded=True)
         self._headers = {"Authorization": http.signature(key, "GET", target)}
         self._client, self._actor, self._dialling, self._lost = client, actor, dialling, lost
         self._socket: Socket | None = None
@@ -168,16 +165,12 @@ class Answerer:
         actor: str,
         handle: Callable[[str, bytes], Awaitable[bytes]],
         most: int | None = None,
-        *,
-        needs_tls: bool = True,
     ) -> None:
-        self._actor, self._handle, self._most, self._needs_tls = actor, handle, most, needs_tls
+        self._actor, self._handle, self._most = actor, handle, most
         self._unanswered: Counter[str] = Counter()  # by method
         self._tasks: set[asyncio.Task[None]] = set()
 
     async def serve(self, request: web.Request) -> web.StreamResponse:
-        if self._needs_tls and not request.secure:
-            raise web.HTTPForbidden(text="calls need TLS")
         if request.match_info["actor"] != self._actor:
             raise web.HTTPNotFound(text="that worker has restarted since")
         socket = web.WebSocketResponse(heartbeat=WORKERS_HEARTBEAT_S, max_msg_size=LARGEST_MESSAGE)

@@ -1,4 +1,4 @@
-"""HTTP between workers. Each request is signed with the pool's key, which never crosses the network."""
+"""HTTPS between workers. Each request is signed with the pool's key, which never crosses the network."""
 
 import asyncio
 import contextlib
@@ -53,13 +53,12 @@ class HttpServer:
     def __init__(
         self,
         key: str,
-        tls: ssl.SSLContext | None,
+        tls: ssl.SSLContext,
         routes: Mapping[tuple[str, str], Handler],
         sockets: Mapping[str, typedefs.Handler] = {},
-        optional_tls: ssl.SSLContext | None = None,
     ) -> None:
         self._key, self._tls, self._serving = key, tls, 0
-        self._listener = Listener(optional_tls)
+        self._listener = Listener()
         app = web.Application(middlewares=[self._authenticate])
         app.add_routes(web.route(*route, partial(self._serve, handler)) for route, handler in routes.items())
         app.add_routes(web.get(*each) for each in sockets.items())
@@ -136,7 +135,7 @@ async def send(request: web.Request, reply: Reply) -> web.StreamResponse:
 class HttpClient:
     """Connections to the pool's workers, opened when first needed."""
 
-    def __init__(self, key: str, tls: ssl.SSLContext | None, *, bounded: bool = True) -> None:
+    def __init__(self, key: str, tls: ssl.SSLContext, *, bounded: bool = True) -> None:
         self._key, self._tls, self._bounded = key, tls, bounded
 
     def unbounded(self) -> "HttpClient":
@@ -149,7 +148,7 @@ class HttpClient:
             limit=MAX_ASKING * self._bounded,
             limit_per_host=MAX_ASKING_ONE_PEER * self._bounded,
             keepalive_timeout=IDLE_S,
-            ssl=self._tls or True,
+            ssl=self._tls,
         )
         return aiohttp.ClientSession(
             connector=connector, cookie_jar=aiohttp.DummyCookieJar(), read_bufsize=SLICE
@@ -169,7 +168,7 @@ class HttpClient:
         Raises `Unreachable` if no answer comes, or if nothing arrives for `silence_s`. If `has_room` denies
         the size of a 200's body, that is left unread, and the status is 507.
         """
-        url = URL(f"{'https' if self._tls else 'http'}://{attempt.endpoint}{target}", encoded=True)
+        url = URL(f"https://{attempt.endpoint}{target}", encoded=True)
         headers = {"Authorization": signature(self._key, method, target)}
         timeout = aiohttp.ClientTimeout(sock_connect=silence_s, sock_read=silence_s)
         try:

@@ -27,6 +27,7 @@ from kinmul.net import owners
 Address = tuple[str, int]
 
 ID_DIGITS = 16  # of a token's hash, which name it in a challenge; the other 192 bits stay secret
+PASS_PREFIX = "page."
 ROOT = "kinmul_root"  # a request's extension: the path under which a proxy has put the service
 PROOF_HEADER = "Kinmul-Proof"  # of a gateway's answer to a HEAD of an upload's URL
 _LONGEST_ANSWER = 1 << 16
@@ -67,6 +68,14 @@ class Answer(msgspec.Struct, frozen=True):
 def token_hash(token: str) -> str:
     """Tokens are 256 random bits, so there is nothing for a slow or salted hash to protect."""
     return hashlib.sha256(token.encode()).hexdigest()
+
+
+def page_pass(hashed: str, run: str) -> str:
+    """What the web page sends in place of a token. Only the coordinator's process that drew `run` takes it.
+
+    A browser cannot put a challenge on its connections. `coordinator/web/api.js` makes the same.
+    """
+    return f"{PASS_PREFIX}{hashed[:ID_DIGITS]}{token_hash(f'{hashed} {run}')}"
 
 
 def answer(hashed: str, asked: Challenge, client: Sequence[Any], server: Sequence[Any]) -> bytes:

@@ -1,35 +1,28 @@
-"""TLS for connections between a cluster's nodes, and for its API."""
+"""TLS for connections between a cluster's nodes, and for its API.
+
+Ray, the workers and the bundled store always use it. In a cluster that has no authority of its own, each node
+issues itself a certificate from a key that the nodes share, so there is nothing to hand out.
+"""
 
 import os
 import ssl
+from functools import cache
 
 from kinmul.config import Config, Tls
 
 
-def server_context(config: Config) -> ssl.SSLContext | None:
-    """For a port that only workers, heads and coordinators may use."""
-    return _mutual(ssl.PROTOCOL_TLS_SERVER, config.pool_tls) if config.pool_tls else None
-
-
-def client_context(config: Config) -> ssl.SSLContext | None:
-    """Trusts any worker, head or coordinator at any address: the pool's authority signs for nobody else."""
-    return _mutual(ssl.PROTOCOL_TLS_CLIENT, config.pool_tls) if config.pool_tls else None
-
-
 def for_ray(config: Config, host: str = "127.0.0.1") -> Tls:
-    """For Ray, the drivers and calls to workers, which use TLS even in a cluster that otherwise has none.
-
-    There each node issues its own certificate from the pool's key.
-    """
-    if config.pool_tls:
-        return config.pool_tls
-    from kinmul.net.certificates import from_secret  # 10 MB that a node with a certificate does not need
-
-    return from_secret(config.secrets.pool_key, host)
+    """For Ray, the drivers and the workers."""
+    return config.pool_tls or _self_issued(config.secrets.pool_key, host)
 
 
-def control_context(config: Config, *, server: bool = False) -> ssl.SSLContext:
-    """For a driver's port, and for the coordinators' calls to workers."""
+def for_store(config: Config, host: str = "127.0.0.1") -> Tls:
+    """For the bundled store's node at `host`. Its callers need only the authority."""
+    return config.tls or _self_issued(f"store {config.secrets.store_secret_key}", host)
+
+
+def pool_context(config: Config, *, server: bool = False) -> ssl.SSLContext:
+    """Trusts any worker, head or coordinator at any address: the pool's authority signs for nobody else."""
     return _mutual(ssl.PROTOCOL_TLS_SERVER if server else ssl.PROTOCOL_TLS_CLIENT, for_ray(config))
 
 
@@ -55,6 +48,13 @@ def api_context(config: Config, host: str) -> ssl.SSLContext | None:
     if not is_valid_for(config.tls.api_certificate_file, host):
         operators.set_servername_callback(choose)
     return operators
+
+
+@cache
+def _self_issued(secret: str, host: str) -> Tls:
+    from kinmul.net.certificates import from_secret  # 10 MB that a node with a certificate does not need
+
+    return from_secret(secret, host)
 
 
 def _mutual(side: ssl._SSLMethod, tls: Tls) -> ssl.SSLContext:

@@ -11,6 +11,7 @@ import httpx
 from obstore.store import S3Store
 
 from kinmul.config import Config
+from kinmul.net import tls
 from kinmul.net.policy import Attempt, Policy, TryAgain, Unreachable
 from kinmul.store import credentials, signatures
 
@@ -36,7 +37,7 @@ def connect(config: Config, endpoint: str, keys: credentials.Keys | None = None)
         "proxy_url": config.external.store_proxy or endpoint,
         "proxy_excludes": "" if config.external.store_proxy else _EVERY_HOST,
     }
-    if authority := config.external.store_authority or (config.tls and config.tls.authority):
+    if authority := _authority(config):
         options["root_certificate"] = authority
     # Given no keys, obstore would look for some at the machine's metadata address.
     keys = keys or credentials.current(config)
@@ -74,7 +75,7 @@ class Endpoint:
 
 async def probe(config: Config, endpoints: Sequence[str], ask: Callable[[Endpoint], Awaitable[T]]) -> T:
     """Runs `ask` at the first endpoint that answers. It is for requests that obstore cannot make."""
-    trust = ssl.create_default_context(cadata=config.external.store_authority or None)
+    trust = ssl.create_default_context(cadata=_authority(config) or None)
     proxy = config.external.store_proxy or None
     async with httpx.AsyncClient(verify=trust, timeout=None, trust_env=False, proxy=proxy) as http:
 
@@ -92,6 +93,11 @@ async def probe(config: Config, endpoints: Sequence[str], ask: Callable[[Endpoin
 
         policy = Policy("endpoint of the store", min_delay_s=0.1)
         return await policy.call(2 * list(endpoints), send, timeout_s=PROBE_S)
+
+
+def _authority(config: Config) -> str:
+    """Of the store's certificates. It is empty for an operator's store that the system trusts."""
+    return config.external.store_authority if config.external.store_urls else tls.for_store(config).authority
 
 
 def _hide_aws_variables() -> None:

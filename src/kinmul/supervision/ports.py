@@ -1,10 +1,8 @@
 """Blocks of free ports on this machine, safe against other processes that choose at the same time."""
 
 import contextlib
-import os
 import random
 import socket
-import sys
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
@@ -12,7 +10,7 @@ from kinmul.supervision.children import NodeFailed
 
 BLOCK = 10
 _LOWEST = 20_000  # by default, Ray gives its processes ports below this
-_LISTENING = "0A"  # a state in /proc/net/tcp
+
 
 # A claim is a socket in Linux's abstract namespace: unique on the machine, and gone with its process.
 _claims: dict[int, socket.socket] = {}
@@ -55,14 +53,6 @@ def reserve(host: str, port: int) -> socket.socket | None:
         holder.close()
         return None
     return holder
-
-
-def is_own(host: str, port: int) -> bool:
-    """Whether this account listens at this IPv4 address, so that no other can."""
-    address = int.from_bytes(socket.inet_aton(socket.gethostbyname(host)), sys.byteorder)
-    wanted = f"{address:08X}:{port:04X}", _LISTENING, str(os.geteuid())
-    with open("/proc/net/tcp") as sockets:
-        return any((row[1], row[3], row[7]) == wanted for row in map(str.split, sockets))
 
 
 def listens(host: str, port: int) -> bool:

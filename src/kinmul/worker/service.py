@@ -335,15 +335,15 @@ def _server(
     inputs, pieces = equipment.inputs, partial(gathering.own_answer, equipment)
     routes = peers.routes(inputs.answer, pieces, equipment.store, inputs.has)
     routes |= serving.routes(equipment.tiles) | uploads.routes() | steps.routes() | bystander.routes()
-    for_all, for_calls = tls.server_context(config), tls.control_context(config, server=True)
-    return http.HttpServer(config.secrets.pool_key, for_all, routes, {calls.ROUTE: answerer.serve}, for_calls)
+    trust = tls.pool_context(config, server=True)
+    return http.HttpServer(config.secrets.pool_key, trust, routes, {calls.ROUTE: answerer.serve})
 
 
 def _equip(config: Config, site: Site) -> Equipment:
     threads, directory = threads_for(site.cores), site.directory
     budget, cores = MemoryBudget(config.worker.memory_bytes, threads), Cores(threads)
     store, demand = Store(config, deadline_s=STORE_DEADLINE_S), Demand(threads)
-    others = peers.Peers(http.HttpClient(config.secrets.pool_key, tls.client_context(config)))
+    others = peers.Peers(http.HttpClient(config.secrets.pool_key, tls.pool_context(config)))
     neighbours = partial(_caches_beside, directory, other_nodes=config.worker.share_cache)
     disk = DiskCache(directory / "cache", config.worker.cache_bytes, neighbours)
     return Equipment(

@@ -15,6 +15,7 @@ import httpx
 from kinmul.bundled.ceph import librados, placement, rules
 from kinmul.bundled.ceph.programs import COMMAND_S, COPIES, RUN, Ceph, CommandFailed, number, secret
 from kinmul.config import Config, Node
+from kinmul.net import tls
 from kinmul.supervision.children import Child, Children
 from kinmul.supervision.private_files import write_private
 
@@ -230,7 +231,7 @@ def _put(config: Config, node: Node, path: str, body: str) -> None:
         f"{config.store_urls[config.nodes_of('store').index(node)]}/{path}",
         headers={"Date": date, "Authorization": f"AWS {access}:{signature.decode()}"},
         content=body,
-        verify=ssl.create_default_context(cadata=config.tls.authority) if config.tls else False,
+        verify=ssl.create_default_context(cadata=tls.for_store(config).authority),
         timeout=60,
         trust_env=False,
     ).raise_for_status()

@@ -321,8 +321,7 @@ class Supervisor:
         self._wait(lambda: rules.all_groups_are("active", self._look()))
         bucket.make_users(self._config, self._ceph)
         self._ceph.start("gateway")
-        # The owner's signatures do not cover a body, so an impostor could set any policy with them.
-        self._wait(lambda: self._gateway_listens() and ports.is_own(self._node.host, self._node.port))
+        self._wait(self._gateway_listens)
         bucket.make_bucket(self._config, self._node, self._ceph, self._disk.capacity()[1])
 
     def _gateway_listens(self) -> bool:

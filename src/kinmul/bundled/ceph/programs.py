@@ -21,6 +21,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from kinmul.config import GIB, MIB, Config, Node
+from kinmul.net import tls
 from kinmul.supervision.children import Child, Children, NodeFailed, tail
 from kinmul.supervision.private_files import write_private
 
@@ -263,8 +264,7 @@ class Ceph:
                 f"--ms-bind-port-max={node.port + _LAST_OFFSET}",
                 f"--crush-location=root=default host={node.name}",
             ]
-        secure = f"ssl_endpoint={listening} ssl_certificate=run/public.pem"
-        frontend = f"beast {secure if self._config.tls else f'endpoint={listening}'} tcp_nodelay=1"
+        frontend = f"beast ssl_endpoint={listening} ssl_certificate=run/public.pem tcp_nodelay=1"
         return [
             "radosgw",
             "--name=client.gateway",
@@ -281,9 +281,9 @@ class Ceph:
         }
         if len(self._config.nodes_of("store")) > COPIES:
             settings["mon_osd_min_in_ratio"] = 0  # it counts the nodes that were taken out for good too
-        if tls := self._config.tls:
-            settings |= {f"ms_{link}_mode": "secure" for link in _LINKS}
-            write_private(RUN / "public.pem", tls.certificate + tls.key)
+        settings |= {f"ms_{link}_mode": "secure" for link in _LINKS}
+        own = tls.for_store(self._config, self._node.host)
+        write_private(RUN / "public.pem", own.certificate + own.key)
         lines = [f"{name} = {value}".lower() for name, value in settings.items()]
         write_private(RUN / "ceph.conf", "\n".join(["[global]", *lines, ""]))
 

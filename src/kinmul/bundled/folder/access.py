@@ -1,4 +1,4 @@
-"""Which requests the store obeys: those that its key has signed, in full, lately, and for this very run."""
+"""Which requests the store obeys: those that its key has signed, in full and lately."""
 
 import re
 import time
@@ -13,10 +13,8 @@ _SIGNED = re.compile(r"Credential=([^,]+), ?SignedHeaders=([^,]+)")
 
 
 class Access:
-    """`since` is a time of the boot clock. What was signed before it may have been heard by an impostor."""
-
-    def __init__(self, access_key: str, secret_key: str, since: float | None) -> None:
-        self._access_key, self._secret_key, self._since = access_key, secret_key, since
+    def __init__(self, access_key: str, secret_key: str) -> None:
+        self._access_key, self._secret_key = access_key, secret_key
 
     def require(self, method: str, target: str, query: Mapping[str, str], headers: Mapping[str, str]) -> None:
         """Raises `Refusal` unless the request is to be obeyed. The headers' names are in lower case."""
@@ -35,12 +33,3 @@ class Access:
             raise Refusal(403, "ExpiredToken", "Request has expired")
         if signed_at > now + MOST_SKEW_S:
             raise Refusal(403, "RequestTimeTooSkewed", "The signer's clock is ahead of the store's")
-        if self._since is not None and now - signed_at > boot_clock() - self._since:
-            # Whoever holds the key signs each attempt anew. Whoever holds a URL must ask for another.
-            status, code = (503, "ServiceUnavailable") if by_header else (403, "ExpiredToken")
-            raise Refusal(status, code, "Request has expired, since the store has restarted")
-
-
-def boot_clock() -> float:
-    """Seconds that go on through a suspension, and that setting the time of day does not change."""
-    return time.clock_gettime(time.CLOCK_BOOTTIME)

@@ -7,6 +7,7 @@ import logging
 import os
 import shutil
 import signal
+import socket
 import sys
 import threading
 import time
@@ -18,7 +19,7 @@ from typing import TypeVar
 
 import msgspec
 
-from kinmul.bundled.folder import port, server
+from kinmul.bundled.folder import server
 from kinmul.bundled.folder.layout import Layout
 from kinmul.bundled.folder.objects import Objects
 from kinmul.bundled.folder.room import Room, Tally
@@ -27,9 +28,10 @@ from kinmul.config import MIB, Config, Node
 from kinmul.errors import Refused, Unavailable
 from kinmul.integrity import agreement
 from kinmul.ledger.records import room as ledger_room
+from kinmul.net import tls
 from kinmul.store import durability
 from kinmul.supervision import history, ports
-from kinmul.supervision.children import KEEP_FREED_MEMORY, Child, Children, require_alive
+from kinmul.supervision.children import KEEP_FREED_MEMORY, Child, Children, NodeFailed, require_alive
 from kinmul.supervision.polling import Poll
 
 log = logging.getLogger(__name__)
@@ -97,22 +99,15 @@ class _Node:
                 time.sleep(1)
 
     def _start_servers(self) -> list[Child]:
-        config, tls = self._config, self._config.tls
-        sockets = port.take(self._node, min(MOST_SERVERS, len(os.sched_getaffinity(0))))
-        if not tls and port.is_overheard(sockets[0]):
-            log.error(
-                "another program holds connections to port %d; end it, and this node will go on",
-                self._node.port,
-            )
-            self._wait(lambda: not port.is_overheard(sockets[0]), 0.5)
+        config, own = self._config, tls.for_store(self._config, self._node.host)
+        sockets = _take_port(self._node, min(MOST_SERVERS, len(os.sched_getaffinity(0))))
         settings = server.Settings(
             directory=str(self._layout.directory),
             bucket=config.bucket,
             capacity_bytes=config.store.capacity_bytes,
             access_key=config.secrets.store_access_key,
             secret_key=config.secrets.store_secret_key,
-            certificate=tls.certificate + tls.key if tls else "",
-            signed_since=None if tls else port.unheard_since(),
+            certificate=own.certificate + own.key,
         )
         private, started = server.in_memory(msgspec.json.encode(settings)), []
         for each in sockets:
@@ -190,3 +185,13 @@ class _Node:
         threading.Thread(target=run, daemon=True).start()
         self._wait(result.done)
         return result.result()
+
+
+def _take_port(node: Node, count: int) -> list[socket.socket]:
+    """Sockets that do not listen yet. Once they do, the system deals the connections out among them."""
+    held = [each for _ in range(count) if (each := ports.reserve(node.host, node.port))]
+    if len(held) < count or ports.listens(node.host, node.port):
+        raise NodeFailed(
+            f"cannot listen at {node.host}:{node.port}; stop the program that has taken the port"
+        )
+    return held

@@ -1,6 +1,5 @@
 """One of the processes that serve the folder. It inherits its socket, its tally and its settings."""
 
-import asyncio
 import logging
 import os
 import socket
@@ -13,12 +12,11 @@ import uvloop
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
-from kinmul.bundled.folder.access import Access, boot_clock
+from kinmul.bundled.folder.access import Access
 from kinmul.bundled.folder.files import PIECE
 from kinmul.bundled.folder.gateway import Gateway
 from kinmul.bundled.folder.layout import Layout
 from kinmul.bundled.folder.objects import Objects
-from kinmul.bundled.folder.port import SKEW_S
 from kinmul.bundled.folder.room import Room, Tally
 from kinmul.net.listener import BACKLOG, Listener
 
@@ -32,8 +30,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     capacity_bytes: int
     access_key: str
     secret_key: str
-    certificate: str  # with its key; empty without TLS
-    signed_since: float | None  # see `Access`
+    certificate: str  # with its key
 
 
 async def serve(settings: Settings, port: socket.socket, tally: Tally) -> None:
@@ -42,7 +39,7 @@ async def serve(settings: Settings, port: socket.socket, tally: Tally) -> None:
         settings.bucket,
         Objects(layout.objects, layout.drafts, tally),
         Room(layout.objects, settings.capacity_bytes, tally),
-        Access(settings.access_key, settings.secret_key, settings.signed_since),
+        Access(settings.access_key, settings.secret_key),
         listener,
     )
     server = web.Server(
@@ -56,11 +53,9 @@ async def serve(settings: Settings, port: socket.socket, tally: Tally) -> None:
         max_field_size=2048,
         read_bufsize=PIECE,
     )
-    if settings.signed_since is not None:  # whoever is told to sign again must succeed at once
-        await asyncio.sleep(settings.signed_since + 0.5 + SKEW_S - boot_clock())
     port.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)  # for the last run's closed connections
     port.listen(BACKLOG)
-    listener.accept(port, server, _tls(settings.certificate) if settings.certificate else None)
+    listener.accept(port, server, _tls(settings.certificate))
     await gateway.end_silent_exchanges()
 
 

@@ -22,7 +22,7 @@ R = TypeVar("R")
 Progress = Callable[[int, int], None]  # told how many of how many are done
 
 STREAMS = 16  # a stream idles for a round trip and the store's own delay before each chunk
-_RESTARTED = b"has restarted"  # which ends all URLs of a gateway, and without TLS of the single store
+_RESTARTED = b"has restarted"  # which ends all URLs of a gateway
 PART = 1 << 18  # bytes, after each of which a transfer reports progress and asks if it is still wanted
 
 # httpx logs every URL, and a signed one opens a chunk to whoever reads the log.

@@ -104,6 +104,7 @@ class RequestGate:
         self._turns: dict[tuple[Queue, str], asyncio.Semaphore] = {}
         self._last_holders: dict[str, str] = {}  # by a token's hash; it grants nothing but a place in a queue
         self._hashes: dict[str, str] = {}  # by their first digits, for challenges
+        self._run = secrets.token_hex(16)  # see `proof.page_pass`
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         began, status = time.monotonic(), 0
@@ -130,6 +131,9 @@ class RequestGate:
     async def _pass(self, scope: Scope, receive: Receive, send: Send) -> None:
         if scope["path"] == "/healthz" and "challenge" in Request(scope).query_params:
             await (await self._prove(Request(scope)))(scope, receive, send)
+            return
+        if scope["path"] == "/web/run":
+            await Response(self._run, headers={"Cache-Control": "no-store"})(scope, receive, send)
             return
         if scope["path"] in _OPEN or scope["path"].startswith("/web/"):
             await self._app(scope, receive, send)
@@ -193,6 +197,15 @@ class RequestGate:
             del self._hashes[next(iter(self._hashes))]
         return hashed
 
+    async def _hash_behind(self, offered: str) -> str:
+        """The hash of a token, or of the one that a page's pass stands for."""
+        if not offered.startswith(proof.PASS_PREFIX):
+            return token_hash(offered)
+        hashed = await self._hash_of(offered.removeprefix(proof.PASS_PREFIX)[: proof.ID_DIGITS])
+        if not hmac.compare_digest(offered.encode(), proof.page_pass(hashed, self._run).encode()):
+            raise Refused("unauthorized", "the coordinator has restarted; sign in again")
+        return hashed
+
     def _require_started(self) -> None:
         if not self._service.migrated.is_set():
             raise Unavailable(f"{self._service.name} is starting, and has not yet reached the ledger")
@@ -202,7 +215,7 @@ class RequestGate:
         if scheme.lower() != "bearer" or not token.strip():
             raise Refused("unauthorized", "no token was sent; set KINMUL_TOKEN to the one you were given")
         self._require_started()
-        request.state.token_hash = hashed = token_hash(token.strip())
+        request.state.token_hash = hashed = await self._hash_behind(token.strip())
         await self._service.ledger.marks.admit(None)
         if hmac.compare_digest(hashed, self._admin_hash):
             return ADMIN

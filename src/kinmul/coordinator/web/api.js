@@ -7,8 +7,23 @@ export class Problem extends Error {
   }
 }
 
+const NOT_PLAIN = /[^ -~]/;
+
+async function sha256(text) {
+  const digest = await crypto.subtle.digest("SHA-256", new TextEncoder().encode(text));
+  return Array.from(new Uint8Array(digest), (byte) => byte.toString(16).padStart(2, "0")).join("");
+}
+
+// On loopback without TLS, any account can take a stopped coordinator's port. So the token is neither sent nor
+// kept there. In its place goes a pass that ends with the coordinator's process: see `page_pass` in net/proof.py.
+export async function credentialFor(token) {
+  if (location.protocol === "https:" || !isSecureContext || NOT_PLAIN.test(token)) return token;
+  const [hashed, answer] = [await sha256(token), await fetch("web/run", { signal: AbortSignal.timeout(15_000) })];
+  return `page.${hashed.slice(0, 16)}${await sha256(`${hashed} ${await answer.text()}`)}`;
+}
+
 async function send(path, body, method, patience) {
-  if (/[^ -~]/.test(sessionStorage.token)) {
+  if (NOT_PLAIN.test(sessionStorage.token)) {
     throw new Problem({ reason: "unauthorized", message: "A token has only plain letters, digits and signs. Enter it without quotes." });
   }
   const answer = await fetch(`v1/${path}`, {

@@ -2,7 +2,7 @@
 //
 // The address says what is shown: #JOB, #search/WORDS, #cohorts, #audit or #audit/SUBJECT.
 
-import { call, query } from "./api.js";
+import { call, credentialFor, query } from "./api.js";
 import { byId, html, note, show, when } from "./dom.js";
 import { jobDetails, jobList } from "./jobs.js";
 import { auditList, cohortList } from "./lists.js";
@@ -122,6 +122,8 @@ async function look() {
   };
 }
 
+const showTrouble = (error) => show("trouble", error.reason ? error.message : `This coordinator does not answer (${error.message}).`);
+
 async function refresh() {
   clearTimeout(timer);
   const mine = ++round;
@@ -132,7 +134,7 @@ async function refresh() {
   } catch (error) {
     if (mine !== round) return;
     answers.clear();
-    show("trouble", error.reason ? error.message : `This coordinator does not answer (${error.message}).`);
+    showTrouble(error);
     if (error.reason === "unauthorized") return forgetUser(error.message);
   }
   if (mine === round) timer = setTimeout(refresh, REFRESH_MS);
@@ -159,9 +161,13 @@ function more(list) {
   refresh();
 }
 
-byId("sign-in").addEventListener("submit", (event) => {
+byId("sign-in").addEventListener("submit", async (event) => {
   event.preventDefault();
-  sessionStorage.token = byId("token").value.trim();
+  try {
+    sessionStorage.token = await credentialFor(byId("token").value.trim());
+  } catch (error) {
+    return showTrouble(error);
+  }
   event.target.reset();
   afresh();
 });

@@ -47,7 +47,7 @@ class Drivers:
     """A node's requests to the drivers."""
 
     def __init__(self, config: Config) -> None:
-        trust, headers = tls.control_context(config), messages.authorization(config)
+        trust, headers = tls.pool_context(config), messages.authorization(config)
         self._http = httpx.Client(verify=trust, headers=headers, trust_env=False, timeout=3)
 
     def status(self, head: Node, start: str = "none") -> Status | None:

@@ -52,14 +52,14 @@ class Links:
     """`grant` answers the calls to this worker, which has this name."""
 
     def __init__(
-        self, name: str, key: str, tls: ssl.SSLContext | None, grant: Callable[[Wish], Awaitable[Reply]]
+        self, name: str, key: str, tls: ssl.SSLContext, grant: Callable[[Wish], Awaitable[Reply]]
     ) -> None:
         self._name, self._key, self._tls, self._grant = name, key, tls, grant
         self._lines: dict[Address, calls.Line] = {}
         self._dialling = asyncio.Lock()
 
     def routes(self) -> dict[tuple[str, str], http.Handler]:
-        answerer = calls.Answerer(self._name, self._answer, UNANSWERED, needs_tls=False)
+        answerer = calls.Answerer(self._name, self._answer, UNANSWERED)
 
         async def serve(request: web.Request) -> http.Reply:
             await answerer.serve(request)
@@ -99,10 +99,10 @@ class Links:
         if peer not in self._lines:
             where = endpoint(peer), peer.name
             self._lines[peer] = calls.Line(
-                self._session, self._key, *where, self._dialling, lambda: None, ROUTE, has_tls=bool(self._tls)
+                self._session, self._key, *where, self._dialling, lambda: None, ROUTE
             )
         return self._lines[peer]
 
     @cached_property
     def _session(self) -> aiohttp.ClientSession:
-        return aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0, ssl=self._tls or True))
+        return aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0, ssl=self._tls))

@@ -46,7 +46,7 @@ class StepJobs:
         self, config: Config, equipment: Equipment, directory: Path, own: Callable[[], Member]
     ) -> None:
         self._equipment, self._own = equipment, own
-        self._links = Links(equipment.name, config.secrets.pool_key, tls.client_context(config), self._grant)
+        self._links = Links(equipment.name, config.secrets.pool_key, tls.pool_context(config), self._grant)
         self._memory = ShareMemory(int(SHARES_SHARE * equipment.budget.total), directory)
         self._room = Room(int(LEADING_SHARE * equipment.budget.total))
         self._holders: dict[str, Holder] = {}
