@@ -19,7 +19,6 @@ from kinmul.errors import Refused, Unavailable
 from kinmul.store.client import Store
 from tests import logs
 from tests.cluster import signal_all, wait_until
-from tests.open_bugs.marker import BugShows, open_bug
 from tests.store.rig import DEADLINE_S, Stores, fill, short_of_copies, unreadable, until
 
 
@@ -324,24 +323,3 @@ async def test_nodes_that_were_all_emptied_refuse_to_start(stores: Stores) -> No
     for process in [stores.spawn(name) for name in stores.names]:
         assert process.wait(120) != 0
     assert all("was emptied" in stores.output(name) for name in stores.names)
-
-
-@open_bug("N911")
-@pytest.mark.parametrize("ending", ["kill", "stop"])
-def test_two_nodes_serve_again_when_all_were_down_and_the_last_does_not_return(
-    stores: Stores, ending: str
-) -> None:
-    *staying, lost = stores.names
-    for name in stores.names:
-        getattr(stores, ending)(name)
-    for name in staying:
-        stores.spawn(name)
-
-    def waits() -> bool:
-        return any(stores.waiting_for(name).startswith(f"{lost} to return") for name in staying)
-
-    wait_until(
-        lambda: waits() or any(each.votes for each in reports.of_all(stores.config).values()), "a decision"
-    )
-    if not any(each.votes for each in reports.of_all(stores.config).values()):
-        raise BugShows

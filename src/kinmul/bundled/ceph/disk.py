@@ -16,6 +16,7 @@ from kinmul import disks
 from kinmul.bundled.ceph.programs import Ceph, CommandFailed, has_monitor
 from kinmul.bundled.ceph.seals import Seal
 from kinmul.config import MIB, Config, Node
+from kinmul.store.keys import MARKS
 from kinmul.supervision import history
 from kinmul.supervision.private_files import write_private
 
@@ -100,6 +101,16 @@ class Disk:
             log.warning("the monitor's database counts as the oldest, since %s", error)
             return 0
         return max(map(int, re.findall(rb"^paxos\t(\d+)$", keys, re.MULTILINE)), default=0)
+
+    def marks(self, ceph: Ceph) -> set[str]:
+        """The keys of those that its OSD holds. That must not be running."""
+        listing = "ceph-objectstore-tool --data-path=data/osd --no-mon-config --op=list"
+        try:
+            found = ceph.output_of(["sh", "-c", f"{listing} | grep -Eo '{MARKS}[^\"]+'"], math.inf)
+        except CommandFailed as error:
+            log.warning("found no mark on the disk: %s", error)
+            return set()
+        return set(found.decode().split())
 
     def is_damaged(self, part: str, ceph: Ceph) -> bool:
         """Whether Ceph's tools cannot read that stopped daemon's files. On a full disk that shows nothing."""

@@ -16,7 +16,7 @@ import httpx
 import msgspec
 from msgspec.structs import replace
 
-from kinmul.bundled.ceph import bucket, hanging, reports, rules, seals
+from kinmul.bundled.ceph import bucket, hanging, pairs, reports, rules, seals
 from kinmul.bundled.ceph.board import Board
 from kinmul.bundled.ceph.disk import Disk
 from kinmul.bundled.ceph.programs import COPIES, FEWEST_COPIES, RUN, Ceph, CommandFailed, has_monitor, number
@@ -81,6 +81,8 @@ class Supervisor:
         self._empty, seal = self._disk.is_empty, self._disk.break_seal()
         self._start, self._keeper = seals.Start(node, seal), seals.Keeper(Path("starts"))
         self._in_doubt, self._version, self._caught_up = False, 0, False
+        self._absences, self._marks = pairs.Absences(Path("data/absent")), set[str]()
+        self._has_last_mark = Poll(self._ask_the_ledger, PROBE_S)
         if not (self._empty or seal):
             self._doubt_the_disk()
         self._waiting_for = "a first look at the other nodes"
@@ -97,12 +99,17 @@ class Supervisor:
         if has_monitor(node):
             Poll(lambda: self._keeper.note(self._board.reports()), LOOK_S)
         Poll(self._probe_the_disk, PROBE_S)
+        self._marker = pairs.Marker(config)
+        if pairs.have_a_witness(config):
+            Poll(self._marker.catch_up, PROBE_S)
         if config.external.ledger_dsn or config.nodes_of("ledger"):
             Poll(lambda: self._room and room.report(config, *self._room), TELL_ROOM_S)
 
     def join(self) -> None:
         """Starts the monitor and the OSD."""
-        if not (self._empty or self._in_doubt):
+        if not self._empty and pairs.have_a_witness(self._config):
+            self._await_all_or_the_ledger()
+        if not (self._empty or self._in_doubt or self._caught_up):
             self._test_the_seal()
         if self._empty:
             self._wait_for_the_others(self._wait_when_empty)
@@ -151,6 +158,38 @@ class Supervisor:
         """Lets the node start next time without waiting for all the others. Its daemons must have ended."""
         if self._caught_up:
             self._disk.seal(self._start.seal(self._board.hubs_by_last_word()))
+
+    def _await_all_or_the_ledger(self) -> None:
+        self._version = self._version or self._disk.monitor_version(self._ceph)
+        search_at = time.monotonic() + pairs.PATIENCE_S
+
+        def waits(others: rules.Reports) -> str:
+            nonlocal search_at
+            self._start.waits(others)  # which notes who vouches for the seal
+            if others and pairs.third_is_missing(others) and time.monotonic() > search_at:
+                self._marks, search_at = self._disk.marks(self._ceph), math.inf
+            return pairs.waits(self._node, self._report(), self._peers, others)
+
+        others = self._wait_until_content(waits)
+        if pairs.third_is_missing(others) and not OVERRIDE.exists():
+            [third], [second] = set(self._peers) - set(others), others.values()
+            log.warning("going on without %s, since the ledger's last mark is here", third.name)
+            self._absences.add(third.name, max(self._version, second.monitor_version))
+            self._in_doubt, self._caught_up = False, True
+        elif self._absences.versions or any(report.absent for report in others.values()):
+            self._in_doubt = True
+
+    def _ask_the_ledger(self) -> bool | None:
+        return pairs.last_mark(self._config) in self._marks if self._marks else None
+
+    def _show_the_marks(self) -> None:
+        """Without a quorum its daemons serve nothing, so stopping them costs nothing."""
+        for part in "osd", "monitor":
+            self._ceph.stop(part)
+        self._marks = self._disk.marks(self._ceph)
+        self._version = self._disk.monitor_version(self._ceph)
+        for part in "monitor", "osd":
+            self._ceph.start(part)
 
     def _test_the_seal(self) -> None:
         self._wait_for_the_others(self._start.waits)
@@ -201,6 +240,10 @@ class Supervisor:
                 self._lead(seen)
             else:
                 self._hand_over()
+            if pairs.have_a_witness(self._config) and pairs.is_awaited(
+                seen[self._node], self._board.reports()
+            ):
+                self._show_the_marks()
             if any(group.unfound for group in rules.groups(seen)):
                 self._drop_stuck_requests()
             if any(report.erasing for report in seen.values()):
@@ -216,6 +259,8 @@ class Supervisor:
         """What one node does for all. It is the one whose monitor leads."""
         if rules.all_groups_are("active", seen):
             self._limit_the_bucket(seen)
+            if rules.lack_an_osd(seen):
+                self._marker.epoch = seen[self._node].osd_epoch
         elif all(
             rules.comparison_was_abandoned(self._peers, look()) for look in (self._look, self._look_afresh)
         ):
@@ -242,6 +287,9 @@ class Supervisor:
             empty=self._damaged or self._disk.is_empty,
             in_doubt=self._in_doubt,
             monitor_version=self._version,
+            has_last_mark=self._has_last_mark.value if self._marks else None,
+            has_newest_disk=not self._in_doubt and (self._caught_up or self._start.is_vouched_for),
+            absent=self._absences.versions,
             monitor_started=self._ceph.has_started("monitor"),
             disk_bytes=disk_bytes,
             capacity_bytes=capacity_bytes,
@@ -257,6 +305,9 @@ class Supervisor:
             self._empty = False
         if rules.has_peered(self._node, seen):
             self._caught_up = True
+        if seen[self._node].votes and not self._in_doubt:
+            self._version, self._marks = 0, set()
+        self._absences.follow(seen)
         return seen
 
     def _look_afresh(self) -> dict[Node, Report]:
@@ -281,11 +332,10 @@ class Supervisor:
                 self._ceph.pause(1)
 
     def _wait_for_the_others(self, rule: Callable[[rules.Reports], str]) -> rules.Reports:
+        return self._wait_until_content(lambda others: rule(others) or self._start.waits(others))
+
+    def _wait_until_content(self, waits: Callable[[rules.Reports], str]) -> rules.Reports:
         """Returns the reports with which the rule was content. Those are fresh ones."""
-
-        def waits(others: rules.Reports) -> str:
-            return rule(others) or self._start.waits(others)
-
         said_at, others = 0.0, self._survey.reports()
         while reason := waits(others):
             if OVERRIDE.exists():

@@ -12,7 +12,7 @@ from kinmul.config import Node
 # Of the last `WATCHED_S`, for how long a node's small writes to its disk were waiting.
 WATCHED_S, HUNG_AFTER_S, SLOW_AFTER_S = 10, 5, 2.5
 
-_IN_DOUBT = "because its own disk may be an old copy"
+IN_DOUBT = "because its own disk may be an old copy"
 
 Reports = Mapping[Node, Report]
 
@@ -128,7 +128,7 @@ def _silent_monitors(peers: Sequence[Node], others: Reports) -> list[Node]:
     return [peer for peer in peers if has_monitor(peer) and peer not in others]
 
 
-def _names(nodes: Sequence[Node]) -> str:
+def names(nodes: Sequence[Node]) -> str:
     return " and ".join(node.name for node in nodes)
 
 
@@ -139,7 +139,7 @@ def wait_when_empty(node: Node, in_use: bool, peers: Sequence[Node], others: Rep
     """
     silent = _silent_monitors(peers, others)
     if not in_use and not any(report.in_use for report in others.values()):
-        return f"{_names(silent)} to answer, to tell whether the store is new" if silent else ""
+        return f"{names(silent)} to answer, to tell whether the store is new" if silent else ""
     if serve_without(node, others):
         return ""
     lacking = [peer.name for peer in peers if not (peer in others and others[peer].osd_epoch)]
@@ -154,7 +154,7 @@ def monitor_waits_in_doubt(version: int, node: Node, peers: Sequence[Node], othe
     three must answer, and of those that have not started, the one that knows least lets the others go first.
     """
     if silent := _silent_monitors(peers, others):
-        return f"{_names(silent)} to return, {_IN_DOUBT}"
+        return f"{names(silent)} to return, {IN_DOUBT}"
     voters = {number(peer): others[peer] for peer in peers if has_monitor(peer)}
     another_is_last = any(
         each.waiting_for and not each.monitor_started and (each.monitor_version, n) < (version, number(node))
@@ -163,7 +163,7 @@ def monitor_waits_in_doubt(version: int, node: Node, peers: Sequence[Node], othe
     )
     if another_is_last or all(each.votes for each in voters.values()):
         return ""
-    return f"the other monitors to form a quorum, {_IN_DOUBT}"
+    return f"the other monitors to form a quorum, {IN_DOUBT}"
 
 
 def osd_waits_in_doubt(version: int, node: Node, peers: Sequence[Node], others: Reports) -> str:
@@ -175,17 +175,17 @@ def osd_waits_in_doubt(version: int, node: Node, peers: Sequence[Node], others: 
     if _history_is_settled(others) and not _counts_on(node, others):
         return ""
     if silent := [peer for peer in peers if peer not in others]:
-        return f"{_names(silent)} to return, {_IN_DOUBT}"
+        return f"{names(silent)} to return, {IN_DOUBT}"
 
     def goes_first(report: Report) -> bool:
         newer = has_monitor(node) and report.monitor_version > version
         return newer or not (report.in_doubt or report.empty)
 
     if lacking := [peer for peer in peers if goes_first(others[peer]) and not others[peer].osd_epoch]:
-        return f"the OSD on {_names(lacking)}, {_IN_DOUBT}"
+        return f"the OSD on {names(lacking)}, {IN_DOUBT}"
     if any(report.in_doubt or report.empty for report in others.values()):
         return ""
-    return f"the other nodes to go on without it, {_IN_DOUBT}"
+    return f"the other nodes to go on without it, {IN_DOUBT}"
 
 
 def comparison_waits(node: Node, witnesses: Collection[Node], reports: Reports) -> str:
@@ -199,10 +199,10 @@ def comparison_waits(node: Node, witnesses: Collection[Node], reports: Reports) 
     needed = {*witnesses, *(each for each in reports if reports[each].in_doubt)}
     needed -= {each for each, report in reports.items() if report.empty or report.osd_epoch == newest}
     if needed:
-        return f"the OSD on {_names(sorted(needed, key=number))}, {_IN_DOUBT}"
+        return f"the OSD on {names(sorted(needed, key=number))}, {IN_DOUBT}"
     if _settled({"active", "peered", "down", "incomplete"}, reports):
         return ""
-    return f"the OSDs to compare their disks, {_IN_DOUBT}"
+    return f"the OSDs to compare their disks, {IN_DOUBT}"
 
 
 def comparison_was_abandoned(nodes: Sequence[Node], reports: Reports) -> bool:
