@@ -29,7 +29,10 @@ SHARED_SETTINGS = {
     "postgresql": {
         "use_pg_rewind": False,  # it overwrites the data in place; see `copying`
         "use_slots": False,  # a slot would fill the primary's disk for a standby that is gone
-        "parameters": {"max_connections": postgres.MAX_CONNECTIONS, "wal_keep_size": "512MB"},
+        "parameters": {
+            "max_connections": postgres.MAX_CONNECTIONS,
+            "wal_keep_size": f"{16 * postgres.KEPT_SEGMENTS}MB",
+        },
     },
 }
 

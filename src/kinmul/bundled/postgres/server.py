@@ -21,6 +21,7 @@ from kinmul.supervision.children import Child, Children, NodeFailed, send, tree
 from kinmul.supervision.private_files import write_private
 
 MAX_CONNECTIONS = 1100  # ample: each coordinator opens a few, and workers never connect
+KEPT_SEGMENTS = 32  # of the log, for a replica that is away. Each has 16 MB
 DRAFT = "draft"  # begins the name of a data folder that is still being written, and is never trusted
 
 _SETTINGS = {
@@ -32,6 +33,7 @@ _SETTINGS = {
     "fsync": "on",
     "synchronous_commit": "on",
     "full_page_writes": "on",
+    "wal_recycle": "off",  # or deleted rows would wait in old segments until those are used again
     "log_min_error_statement": "panic",  # statements and their details carry secrets and sample IDs
     "log_error_verbosity": "terse",
     "log_checkpoints": "off",

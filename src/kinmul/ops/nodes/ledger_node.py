@@ -5,7 +5,7 @@ import os
 import threading
 from pathlib import Path
 
-from kinmul.bundled.postgres import damage
+from kinmul.bundled.postgres import damage, erasing
 from kinmul.bundled.postgres.server import Server
 from kinmul.config import Config, Node
 from kinmul.ledger.connect import AUTHENTICATION
@@ -18,6 +18,7 @@ def run(config: Config, node: Node, directory: Path) -> None:
     server = Server(config, node, directory.resolve())
     server.ready.unlink(missing_ok=True)
     server.finish_replacing()
+    erasing.keep_erasing(server)
     with Children(directory / "logs") as children:
         if len(config.nodes_of("ledger")) == 1:
             with contextlib.suppress(Stopping):

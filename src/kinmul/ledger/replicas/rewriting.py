@@ -1,0 +1,48 @@
+"""The statements by which deleted rows leave a bundled PostgreSQL's files."""
+
+from typing import Any
+
+import psycopg
+from psycopg.conninfo import make_conninfo
+
+from kinmul.config import Config, Node
+from kinmul.errors import Unavailable
+from kinmul.ledger import connect
+
+_WITH_SAMPLE_IDS = "cohorts", "id_blocks"
+# Requests queue behind a statement that waits for a table, so it gives way to a long reader such as a backup.
+_OPTIONS = "-c lock_timeout=500ms"
+_HAS_OLD_READER = """SELECT EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'client backend'
+    AND datname = current_database() AND backend_xmin IS NOT NULL AND xact_start < now() - interval '10 s')"""
+
+
+def rewrite_sample_ids(config: Config, node: Node) -> None:
+    """Copies the live rows into new files. A plain VACUUM would leave the dead ones' bytes in their pages."""
+    if _run(config, node, _HAS_OLD_READER):
+        raise Unavailable("a transaction can still see deleted rows, which would be copied too")
+    for table in _WITH_SAMPLE_IDS:
+        _run(config, node, f"VACUUM FULL {table}")
+
+
+def is_primary(config: Config, node: Node) -> bool:
+    return not _run(config, node, "SELECT pg_is_in_recovery()")
+
+
+def end_segment(config: Config, node: Node) -> None:
+    """Of the log. It writes a message first, since an empty segment would not be ended."""
+    _run(config, node, "SELECT pg_logical_emit_message(false, 'kinmul', ''), pg_switch_wal()")
+
+
+def remove_old_segments(config: Config, node: Node) -> None:
+    _run(config, node, "CHECKPOINT")
+
+
+def _run(config: Config, node: Node, statement: str) -> Any:
+    own = connect.dsn_of(config, (node,))
+    dsn = make_conninfo(own, user=connect.SUPERUSER, target_session_attrs="any", options=_OPTIONS)
+    try:
+        with psycopg.connect(dsn, autocommit=True) as connection:
+            rows = connection.execute(statement.encode())
+            return next(iter(rows))[0] if rows.description else None
+    except psycopg.Error as error:
+        raise Unavailable(f"{node.name}: {error}") from None

@@ -1,0 +1,31 @@
+"""N912: deleted sample IDs leave every file of every ledger node."""
+
+import contextlib
+
+import pytest
+
+from kinmul.ops import configure
+from tests.ops.ledgers import configuration, running, until
+
+IDS = {"cohorts": "PATIENT-7", "id_blocks": "PATIENT-8"}
+
+
+@pytest.mark.parametrize("replicas", [1, 3])
+def test_deleted_rows_leave_the_ledgers_files(tmp_path, replicas):
+    def nodes_with(*names):
+        found = set()
+        for file in *tmp_path.glob("*/data/pg_wal/0*"), *tmp_path.glob("*/data/base/*/*"):
+            with contextlib.suppress(FileNotFoundError):
+                if any(map(file.read_bytes().__contains__, map(str.encode, names))):
+                    found.add(file.relative_to(tmp_path).parts[0])
+        return found
+
+    config = configure.with_settings(configuration(replicas), ["policy.erase_within_s=10"])
+    with running(config, tmp_path) as ledgers:
+        for table, name in IDS.items():
+            ledgers.ask(f"CREATE TABLE {table} AS SELECT unnest(ARRAY['{name}', 'KEPT']) AS iid")
+        until("all to have them", lambda: len(nodes_with(IDS["id_blocks"])) == replicas)
+        for table in IDS:
+            ledgers.ask(f"DELETE FROM {table} WHERE iid <> 'KEPT'")
+        until("none to have them", lambda: not nodes_with(*IDS.values()), 500)
+        assert len(nodes_with("KEPT")) == replicas
