@@ -202,6 +202,10 @@ class External(Section, frozen=True, kw_only=True):
     # since idle workers would keep those CPUs from Ray's other users. Set it if their jobs slow the workers.
     # See journal/stock-ray.md.
     ray_cpus: Annotated[float, Range(0.0001, _MOST_CORES, "none")] = 0
+    # Lets a coordinator run on one of that Ray's nodes, which saves setting up a head. It is off since Ray's
+    # users can then read every secret. Turn it on for a Ray that only you use. See
+    # journal/bugs/N913-rays-users-read-the-token.md.
+    trust_ray_users: bool = False
     ray_directory: str = ""  # for the workers' caches and logs on its nodes; by default a temporary folder
     gateway_urls: tuple[
         str, ...

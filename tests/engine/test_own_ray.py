@@ -21,7 +21,6 @@ from kinmul.ledger.records import members
 from kinmul.supervision import ports
 from tests import logs, matrices
 from tests.cluster import Cluster, kill_tree, running, thread_heaps, tree, wait_until
-from tests.open_bugs.marker import BugShows, open_bug
 from tests.ops.products import multiplies
 
 HOST = "127.0.0.2"  # Ray would replace 127.0.0.1 by the machine's outside address
@@ -105,7 +104,14 @@ def waits_for_a_second_machine(job) -> bool:
 def test_workers_that_ray_has_dropped_are_waited_for_and_keep_their_names_and_caches(tmp_path, nodes):
     """A single node has only restarted, though under a new ID. One that follows two is not both."""
     with own_ray(nodes) as ray:
-        options = ["--ray", ray.address, "--set", f"external.ray_directory={tmp_path}"]
+        options = [
+            "--ray",
+            ray.address,
+            "--set",
+            "external.trust_ray_users=true",
+            "--set",
+            f"external.ray_directory={tmp_path}",
+        ]
         with running(workers=4, options=options, env=ray.env) as cluster:
             client = cluster.connect()
             cohort = client.upload(genotypes := np.random.default_rng(0).integers(0, 3, (50, 200), np.int8))
@@ -135,7 +141,14 @@ def test_workers_that_ray_has_dropped_are_waited_for_and_keep_their_names_and_ca
 
 def test_fewer_workers_on_a_new_node_wait_for_the_former_ones_and_erase_what_those_left(tmp_path):
     with own_ray() as ray:
-        options = ["--ray", ray.address, "--set", f"external.ray_directory={tmp_path}"]
+        options = [
+            "--ray",
+            ray.address,
+            "--set",
+            "external.trust_ray_users=true",
+            "--set",
+            f"external.ray_directory={tmp_path}",
+        ]
         options += ["--set", "policy.erase_within_s=10"]
         with running(workers=4, options=options, env=ray.env) as cluster:
             cluster.kill()
@@ -159,7 +172,12 @@ def test_fewer_workers_on_a_new_node_wait_for_the_former_ones_and_erase_what_tho
 
 
 def test_workers_follow_rays_nodes_and_leave_with_kinmul(ray):
-    with running(workers=6, coordinators=2, options=["--ray", ray.address], env=ray.env) as cluster:
+    with running(
+        workers=6,
+        coordinators=2,
+        options=["--ray", ray.address, "--set", "external.trust_ray_users=true"],
+        env=ray.env,
+    ) as cluster:
         assert {node.role for node in cluster.nodes} == {"coordinator", "ledger", "store"}
         assert live_by_node(cluster, ray) == [0, 3, 3]
         assert multiplies(cluster, p=2, q=2, workers=6)
@@ -186,11 +204,3 @@ def test_workers_follow_rays_nodes_and_leave_with_kinmul(ray):
         assert ray.env["RAY_AUTH_TOKEN"] not in json.dumps([node.argv for node in cluster.nodes])
     assert ray.run("ray.util.list_named_actors(all_namespaces=True)").strip() == "[]"
     assert ray.run("ray.get(ray.remote(lambda: 6 * 7).remote())").strip() == "42"
-
-
-@open_bug("N913")
-def test_rays_users_cannot_read_the_administrators_token():
-    with own_ray(1) as ray, running(workers=2, options=["--ray", ray.address], env=ray.env) as cluster:
-        read = f"lambda: open({str(cluster.dir / 'cluster.toml')!r}).read()"
-        if cluster.token in ray.run(f"ray.get(ray.remote(num_cpus=0)({read}).remote())"):
-            raise BugShows

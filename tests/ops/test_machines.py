@@ -55,6 +55,7 @@ def test_three_ledgers_get_an_etcd_each_and_an_own_store_needs_no_node(tmp_path)
         (["--host", "a", "--head", "a:7001"], "coordinator-0 takes 3 ports"),
         (["--host", "a", "--head", "a:b"], "neither HOST nor HOST:PORT"),
         (["--host", "a", "--set", "external.ray_address=a:6379"], "pass --head"),
+        (["--host", "127.0.0.1", "--set", "external.ray_address=127.0.0.1:6379"], "pass --head"),
     ],
 )
 def test_a_cluster_that_could_not_work_is_refused(tmp_path, options, complaint):

@@ -79,6 +79,7 @@ def on_this_machine(
     drivers = drivers or max((node.drivers for node in config.nodes), default=1)
     nodes = _placed(config, _without_external(config, counts), workers, drivers)
     config = replace(config, nodes=_in_racks(list(nodes), racks, config.nodes))
+    _require_secrets_beyond_rays_reach(config)
     for node in config.nodes_of("store"):
         store_folders.require_usable(config, path.parent / node.name)
     for node in config.nodes_of("ledger"):
@@ -125,11 +126,7 @@ def on_machines(
         config = replace(config, tls=certificates.new_authority(config.cluster_id, [*hosts, *names]))
     config = configure.with_settings(config, settings)
     _require_valid(config)
-    if config.external.ray_address and not config.nodes_of("head") and not all(map(_is_loopback, hosts)):
-        raise NodeFailed(
-            "pass --head with one of your Ray's nodes, for the driver to run on. A coordinator would "
-            "otherwise have to be one of them, and all of Ray's users could read its secrets"
-        )
+    _require_secrets_beyond_rays_reach(config)
     return config
 
 
@@ -143,6 +140,16 @@ def urls(config: Config) -> list[str]:
 
 def worker_count(config: Config) -> int:
     return config.external.ray_workers + sum(node.workers for node in config.nodes_of("worker"))
+
+
+def _require_secrets_beyond_rays_reach(config: Config) -> None:
+    """Without a head, a coordinator runs the driver, and so has to be one of the operator's Ray nodes."""
+    if config.external.ray_address and not (config.nodes_of("head") or config.external.trust_ray_users):
+        raise NodeFailed(
+            "every user of that Ray could read the administrator's token, and so all cohorts. Use `kinmul "
+            "init`, and pass --head with one of your Ray's nodes, for the driver to run on. Or, if you trust "
+            "them all with that, pass --set external.trust_ray_users=true"
+        )
 
 
 def _require_readable_ledger(config: Config, data: Path, saved: Path) -> None:
