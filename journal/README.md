@@ -138,6 +138,8 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [Coordinators call the workers themselves](calling-the-workers-directly.md)
 - [Workers outlive their head](outliving-the-head.md)
 - [Workers talk to each other over HTTP](http-between-workers.md)
+- [TLS between all nodes](tls-between-all-nodes.md)
+- [What the fixes cost](what-the-fixes-cost.md)
 - [One policy for timeouts, retries and hedging](one-retry-policy.md)
 - [The pool's list goes out as changes](the-pools-list-as-changes.md)
 - [What a coordinator knows of its workers' health](one-health-model.md)

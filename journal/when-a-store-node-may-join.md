@@ -79,6 +79,28 @@ A snapshot of a whole machine whose node was stopped held both halves of the sea
 The keeper is a node that still answers at the stop, or else the one that fell silent last. So two nodes that go on without the third name each other.
 No rule without an outside witness lets *any* two start after all three have stopped: A and B start and write, and then A's snapshot and C look exactly as A and C did before (N911).
 
+## The ledger as a witness
+
+| option | verdict |
+| --- | --- |
+| wait a while for the third | Unsound, as above. |
+| the ledger records who is in service, before any write is confirmed without a node | Sound, but Ceph has no hook there. It would take `min_size` 3 at all times, and so put the ledger and a command into every failover. |
+| look for the ledger's last mark on the stopped disk | Chosen, in `pairs.py`. Marks exist already, and with three nodes each is on every serving disk. It costs nothing until it is needed. |
+
+The mark alone was not enough. Thinking through it showed three more ways to lose objects, none of which was ever landed:
+
+- **An idle store.** A copy has the last mark, though the others have since decided that a node is down. The third would overrule all that the two then store.
+  So the leading node makes a mark whenever the map changes while a node is away. If the ledger is away too, the third stays out when it returns, since its monitor knows more.
+  One decision more is allowed, as a leader writes a proposal down before it sends it.
+- **Seals.** The third has heard of neither start, so it would vouch for an old sealed copy. So with a node silent, one of the two must have the mark even if both are sealed.
+  And the two record the third's absence, which voids seals until it is back.
+- **A node that runs alone** may have been cut off while the two others went on. It stops its daemons, which serve nothing then, and shows its marks too.
+
+We had first meant to empty the third node by itself. But after an ordinary power cut one machine is often just slow to boot, and its disk may hold a last copy.
+
+**Not covered.** A copy from after the last mark passes. That matters only if another node also left in that time, which is a second or two unless the ledger is away.
+What was stored in it without a mark is then only on the third's disk. And if the third was cut off and never restarted, nothing keeps it out.
+
 ## What `ready` got wrong at first
 
 On separate machines, with one link cut between two store nodes, `ready` stayed for 35 s while no write was possible. Each monitor was in *some* quorum, and the

@@ -1,6 +1,6 @@
 # N160: Under `up --ray`, Ray's users can read a coordinator's secrets
 
-Status: closed as a limit of Ray, with a [requirement of a deployment](../../docs/security.md#what-a-workers-machine-holds). Found by a reviewing model, as a part of R5.
+Status: fixed, the rest as [N913](N913-rays-users-read-the-token.md). Found by a reviewing model, as a part of R5.
 
 **How it showed.** Under `kinmul up --ray`, a plain task on that Ray read `cluster.json`, and so the administrator's token.
 
@@ -13,6 +13,6 @@ what Ray sends it, as Ray Client does too. That was not tried.
 
 **Cost.** `init` needs `--head` even from an operator who trusts all of Ray's users. It may name the coordinator's machine.
 
-**Test.** `test_a_cluster_that_could_not_work_is_refused` in `tests/ops/test_machines.py`. `tests/deploy/test_firewall.py` shows that the rules from `init` keep strangers off the bundled Ray. Under `up --ray`, a task can still read the token.
+**Test.** `test_a_cluster_that_could_not_work_is_refused` in `tests/ops/test_machines.py`. `tests/deploy/test_firewall.py` shows that the rules from `init` keep strangers off the bundled Ray.
 
 **For users.** Use `up --ray`, or a cluster that has no head, only if you trust all of that Ray's users with every cohort. Otherwise use `init --head`, with a machine or an account that cannot read `cluster.toml`.

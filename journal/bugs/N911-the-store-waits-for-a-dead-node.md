@@ -1,11 +1,14 @@
 # N911: After all store nodes were down, one that does not return stops the replicated store
 
-Status: open. Found by a testing model.
+Status: fixed. Found by a testing model.
 
-**How it showed.** After a power cut, two nodes with sound disks served nothing. Since N901 the same can follow an orderly stop.
+**How it showed.** After a power cut, two nodes with sound disks served nothing. Since N901 the same could follow an orderly stop.
 
-**Cause.** Two nodes cannot tell a current disk from an old one whose newer writes only the third has. A timeout would lose data; see [the design](../when-a-store-node-may-join.md).
+**Cause.** Two nodes cannot tell a current disk from an old one whose newer writes only the third has. A timeout would lose data.
 
-**What is left to try.** A witness outside the store, such as the ledger, that records which nodes take writes before any write is confirmed without one. Ceph's `min_size` or `noup` could hold writes until then. Until then, start the dead node on an empty folder.
+**Fix.** The ledger is their witness: a disk that holds the last mark which the ledger has recorded is no old copy.
+See [the design](../when-a-store-node-may-join.md#the-ledger-as-a-witness). Stores of four or more nodes are [N1201](N1201-a-larger-store-waits-for-every-node.md).
 
-**Test.** `test_two_nodes_serve_again_when_all_were_down_and_the_last_does_not_return`, expected to fail.
+**Cost.** While a node is away, a second that was stopped in order now needs the ledger to start, and a search of its disk.
+
+**Test.** `tests/store/test_two_of_three.py`, and the model in `tests/store/test_every_order.py`.

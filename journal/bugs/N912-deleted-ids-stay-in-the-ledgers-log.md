@@ -1,11 +1,16 @@
 # N912: A deleted cohort's sample IDs stay in the ledger's files beyond `policy.erase_within_s`
 
-Status: open. Found by a testing model.
+Status: fixed. Found by a testing model.
 
 **How it showed.** 87 s after a deletion, with a period of 20 s, `pg_wal` still had the IDs.
 
-**Cause.** Nothing in the ledger's node reads that period.
+**Cause.** Nothing in the ledger's node read that period.
 
-**What is left to try.** Vacuum, switch the log and checkpoint within the period, with `wal_recycle` off. Replicas keep 512 MB of log for each other, which must give way too.
+**Fix.** Twice in a period, the primary rewrites the two tables that hold IDs, and then ends enough segments of the log for all older ones to be removed.
+Segments are no longer recycled. A plain `VACUUM` takes no lock, but leaves a dead row's bytes in its page. A key for each cohort would leave
+only a tiny table to rewrite, but changes the stored format.
 
-**Test.** `tests/open_bugs/test_ledgers_log.py`, expected to fail.
+**Cost.** Requests about cohorts wait while their table is copied, by default twice a day. A replica that is away for over a quarter of the period
+needs a whole copy. A replicated ledger takes about two minutes to erase, however short the period is. An operator's own PostgreSQL is not touched.
+
+**Test.** `tests/ops/test_erasing_the_ledger.py`.

@@ -184,7 +184,6 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N154 | [Room is held back for as long as an earlier job runs](N154-room-is-held-back-behind-a-long-job.md) | a testing model |
 | N155 | [Of two jobs with a minimum that outgrow the store together, one fails](N155-a-second-sparse-job-fails-for-room.md) | a testing model |
 | N160 | [Under `up --ray`, Ray's users can read a coordinator's secrets](N160-rays-users-reach-a-coordinator.md) | a reviewing model |
-| N162 | [Callers without a key can use up the ledger's connections](N162-other-programs-ports-are-unbounded.md) | a reviewing model |
 | N163 | [A stranger's relay that is bound to an interface gets the token](N163-a-relay-bound-to-an-interface.md) | a testing model |
 | N164 | [The single store never ends a silent connection](N164-the-single-store-keeps-silent-connections.md) | a testing model |
 | N165 | [An OSD could move to a port that the firewall does not open](N165-an-osd-could-move-to-a-closed-port.md) | a testing model |

@@ -40,7 +40,12 @@ def s3(stores):
         endpoint_url=stores.url(NAME),
         aws_access_key_id=stores.config.secrets.store_access_key,
         aws_secret_access_key=stores.config.secrets.store_secret_key,
-        config=Config(retries={"total_max_attempts": 1}, proxies={}, defaults_mode="legacy"),
+        config=Config(
+            retries={"total_max_attempts": 1},
+            proxies={},
+            defaults_mode="legacy",
+            request_checksum_calculation="when_required",
+        ),
     )
 
 

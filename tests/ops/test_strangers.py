@@ -134,7 +134,7 @@ def listener_of(cluster: Cluster, port: int) -> psutil.Process:
 def test_half_sent_requests_leave_descriptors_for_jobs_and_users(cluster, role):
     node = cluster.config.nodes_of(role)[0]
     port = node.driver_ports[0] if role == "head" else node.port
-    url = f"{'https' if role == 'head' else 'http'}://{node.host}:{port}/v1/jobs"
+    url = f"{'http' if role == 'coordinator' else 'https'}://{node.host}:{port}/v1/jobs"
     server, trust = listener_of(cluster, port), tls.pool_context(cluster.config)
     limits = server.rlimit(resource.RLIMIT_NOFILE)
     with contextlib.ExitStack() as held:
@@ -143,7 +143,7 @@ def test_half_sent_requests_leave_descriptors_for_jobs_and_users(cluster, role):
         for _ in range(FILES):
             connection = held.enter_context(socket.create_connection((node.host, port), timeout=60))
             connection.sendall(
-                HALF_A_HELLO if role == "head" else b"GET /healthz HTTP/1.1\r\nHost: kinmul\r\n"
+                HALF_A_HELLO if role != "coordinator" else b"GET /healthz HTTP/1.1\r\nHost: kinmul\r\n"
             )
 
         def answers() -> bool:

@@ -65,7 +65,7 @@ async def test_deleting_a_prefix_takes_all_its_pages_and_spares_its_neighbour(
     assert await unreadable(store, neighbour) == []
 
 
-async def test_signed_urls_carry_a_chunk_in_and_out(store: Store) -> None:
+async def test_signed_urls_carry_a_chunk_in_and_out(stores: Stores, store: Store) -> None:
     key = keys.staged("cohort", 0)
     [[put]], [[get]] = upload_urls(store, [(key, 9)], 60), await download_urls(store, [key], 60)
     httpx.put(put, verify=stores.trust, content=b"genotypes").raise_for_status()
@@ -74,7 +74,7 @@ async def test_signed_urls_carry_a_chunk_in_and_out(store: Store) -> None:
     assert answer.headers["Access-Control-Allow-Origin"] in ("*", "http://page.invalid")
 
 
-async def test_an_uploads_headers_are_not_stored_at_any_length(store: Store) -> None:
+async def test_an_uploads_headers_are_not_stored_at_any_length(stores: Stores, store: Store) -> None:
     """They count against no quota."""
     [[url]] = upload_urls(store, [(key := keys.staged("headers", 0), 4)], 600)
     with httpx.Client(verify=stores.trust, timeout=120, trust_env=False) as http:

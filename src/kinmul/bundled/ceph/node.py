@@ -51,6 +51,10 @@ class _Damaged(Exception):
     """The files of the node's monitor or OSD cannot be read."""
 
 
+class _ThirdLeft(Exception):
+    """A node that had answered has fallen silent, so the ledger must be asked after all."""
+
+
 def run(config: Config, node: Node, directory: Path) -> None:
     shutil.rmtree(RUN, ignore_errors=True)
     RUN.mkdir()
@@ -107,18 +111,13 @@ class Supervisor:
 
     def join(self) -> None:
         """Starts the monitor and the OSD."""
-        if not self._empty and pairs.have_a_witness(self._config):
-            self._await_all_or_the_ledger()
-        if not (self._empty or self._in_doubt or self._caught_up):
-            self._test_the_seal()
         if self._empty:
             self._wait_for_the_others(self._wait_when_empty)
             in_use = any(report.in_use for report in self._survey.reports().values())
             if in_use and has_monitor(self._node) and not OVERRIDE.exists():
                 self._insist(self._ceph.forget_former_address)
-        elif self._in_doubt and has_monitor(self._node):
-            rule = partial(rules.monitor_waits_in_doubt, self._version, self._node, self._peers)
-            self._wait_for_the_others(rule)
+        else:
+            self._await_a_voucher()
         if has_monitor(self._node):
             self._disk.format_monitor(self._ceph)
             self._ceph.start("monitor")
@@ -158,6 +157,19 @@ class Supervisor:
         """Lets the node start next time without waiting for all the others. Its daemons must have ended."""
         if self._caught_up:
             self._disk.seal(self._start.seal(self._board.hubs_by_last_word()))
+
+    def _await_a_voucher(self) -> None:
+        """Returns once the monitor may start from this disk."""
+        while True:
+            with contextlib.suppress(_ThirdLeft):
+                if pairs.have_a_witness(self._config):
+                    self._await_all_or_the_ledger()
+                if not (self._in_doubt or self._caught_up):
+                    self._test_the_seal()
+                if self._in_doubt and has_monitor(self._node):
+                    rule = partial(rules.monitor_waits_in_doubt, self._version, self._node, self._peers)
+                    self._wait_for_the_others(rule)
+                return
 
     def _await_all_or_the_ledger(self) -> None:
         self._version = self._version or self._disk.monitor_version(self._ceph)
@@ -307,7 +319,7 @@ class Supervisor:
             self._caught_up = True
         if seen[self._node].votes and not self._in_doubt:
             self._version, self._marks = 0, set()
-        self._absences.follow(seen)
+        self._absences.follow(seen[self._node], seen)
         return seen
 
     def _look_afresh(self) -> dict[Node, Report]:
@@ -332,7 +344,16 @@ class Supervisor:
                 self._ceph.pause(1)
 
     def _wait_for_the_others(self, rule: Callable[[rules.Reports], str]) -> rules.Reports:
-        return self._wait_until_content(lambda others: rule(others) or self._start.waits(others))
+        may_pair = pairs.have_a_witness(self._config) and not (
+            self._empty or self._ceph.has_started("monitor")
+        )
+
+        def waits(others: rules.Reports) -> str:
+            if may_pair and pairs.third_is_missing(others) and not OVERRIDE.exists():
+                raise _ThirdLeft
+            return rule(others) or self._start.waits(others)
+
+        return self._wait_until_content(waits)
 
     def _wait_until_content(self, waits: Callable[[rules.Reports], str]) -> rules.Reports:
         """Returns the reports with which the rule was content. Those are fresh ones."""

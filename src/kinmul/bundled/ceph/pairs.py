@@ -8,6 +8,7 @@ that stands, seals do not suffice, and the third stays out if its monitor knows 
 
 import asyncio
 import contextlib
+import math
 from pathlib import Path
 
 import msgspec
@@ -61,16 +62,17 @@ def are_current(own: Report, others: Reports) -> bool:
 
 def waits(node: Node, own: Report, peers: list[Node], others: Reports) -> str:
     """What a node with data waits for before all else, or ""."""
-    for report in others.values():
-        # A monitor may have accepted one decision that never reached another.
-        if own.monitor_version > report.absent.get(node.name, own.monitor_version) + 1:
-            return (
-                "an operator, because the others went on without it from a disk that was older than its own; "
-                "keep its folder, and start it on an empty one"
-            )
     if third_is_missing(others) and not are_current(own, others):
         verdict = ": it lacks the ledger's last mark" if own.has_last_mark is False else ""
         return f"{names([peer for peer in peers if peer not in others])} to return, {IN_DOUBT}{verdict}"
+    # A record that only one of them has is outdated. And a monitor may have accepted one decision that never
+    # reached another.
+    recorded = max(each.absent.get(node.name, math.inf) for each in others.values())
+    if own.monitor_version > recorded + 1 and not own.has_last_mark:
+        return (
+            "an operator, because the others went on without it from a disk that was older than its own; "
+            "keep its folder, and start it on an empty one"
+        )
     return ""
 
 
@@ -94,9 +96,10 @@ class Absences:
     def add(self, name: str, version: int) -> None:
         self._save({name: version} | self.versions)
 
-    def follow(self, seen: Reports) -> None:
-        """Takes over the other's records, and drops that of a node which has joined again."""
-        told = {name: version for report in seen.values() for name, version in report.absent.items()}
+    def follow(self, own: Report, seen: Reports) -> None:
+        """Takes over a record that the other has just made, and drops that of a node which is back."""
+        since = own.monitor_version or math.inf
+        told = {name: at for report in seen.values() for name, at in report.absent.items() if at >= since}
         back = {node.name for node, report in seen.items() if report.osd_epoch and not report.in_doubt}
         with contextlib.suppress(OSError):  # a full disk must not take the node down
             self._save(
