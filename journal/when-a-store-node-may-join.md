@@ -96,6 +96,9 @@ The mark alone was not enough. Thinking through it showed three more ways to los
   And the two record the third's absence, which voids seals until it is back.
 - **A node that runs alone** may have been cut off while the two others went on. It stops its daemons, which serve nothing then, and shows its marks too.
 
+The model of every order then found that a record left on a node which was away could keep a sound one out, so it counts only if all who answer have it. A testing model found that a node
+which was restarted while it rejoined knew "too much" from the two themselves. It now notes that it has passed the test.
+
 We had first meant to empty the third node by itself. But after an ordinary power cut one machine is often just slow to boot, and its disk may hold a last copy.
 
 **Not covered.** A copy from after the last mark passes. That matters only if another node also left in that time, which is a second or two unless the ledger is away.

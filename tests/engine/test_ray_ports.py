@@ -76,7 +76,7 @@ def test_the_ports_that_speak_http_do_nothing_without_a_key(cluster):
     assert len(ports["agents"]) == 2
     trust = tls.pool_context(cluster.config)
     for port in ports["kinmul"] + ports["agents"]:
-        url = f"{'https' if port == cluster.role('head')[0].ports[1] else 'http'}://127.0.0.1:{port}"
+        url = f"{'https' if port in ports['kinmul'] else 'http'}://127.0.0.1:{port}"
         for path in "calls", "nodes/any", "get_or_create_runtime_env":
             for headers in {}, {"Authorization": f"Bearer {cluster.token}"}:
                 answer = httpx.post(f"{url}/{path}", headers=headers, verify=trust, trust_env=False)

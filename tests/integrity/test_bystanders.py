@@ -14,7 +14,7 @@ from kinmul.integrity import agreement, marks, pool_witness
 from kinmul.integrity.bystanders import Bystander, Caller
 from kinmul.integrity.witness import Witness
 from kinmul.ledger.database import servers_reached
-from kinmul.net import http
+from kinmul.net import http, tls
 from tests.ledger.conftest import desk, server  # noqa: F401 (fixtures)
 
 
@@ -40,7 +40,7 @@ def pool_of(*hosts, port=0):
 async def coordinator_beside(desk, store, routes):  # noqa: F811
     """One that has just started and remembers nothing, and one worker with these routes."""
     config, ledger = desk.server.config, desk.open().marks
-    worker = http.HttpServer(config.secrets.pool_key, None, routes)
+    worker = http.HttpServer(config.secrets.pool_key, tls.pool_context(config, server=True), routes)
     port, caller = await worker.start("127.0.0.1", 0), Caller(config)
     pool = pool_witness.PoolWitness(config, "127.0.0.1", ledger, caller, pool_of("127.0.0.1", port=port))
     try:

@@ -54,6 +54,9 @@ async def test_two_serve_again_and_the_third_catches_up_when_it_returns(stores, 
         stores.spawn(name)
     objects |= await confirmed(stores, "without the third")
     assert await unreadable(Store(stores.config), objects) == []
+    stores.spawn(C)
+    wait_until(lambda: sum(each.votes for each in reports.of_all(stores.config).values()) == 3, "its vote")
+    stores.kill(C)  # its monitor now knows more than the two did when they went on
     stores.start(C)
     stores.kill(A)
     assert await unreadable(Store(stores.config), objects) == []

@@ -52,7 +52,7 @@ class Disk:
         # The index does not fill the blocks that it takes. Among the objects, it would keep deleted bytes.
         self._index = Path("data/osd/block.db")
         self._joined, self._room, self._erased = Path("data/count"), Path("data/room"), Path("erased")
-        self._seal = Path("data/seal")
+        self._seal, self._admitted = Path("data/seal"), Path("data/admitted")
         self.osd.parent.mkdir(exist_ok=True)
         disks.sync(directory, directory.parent)
 
@@ -136,6 +136,14 @@ class Disk:
     def room_when_whole(self) -> int:
         """Of the store, when it last had all its copies."""
         return _number_in(self._room)
+
+    @property
+    def admitted(self) -> int:
+        """See `Report`."""
+        return _number_in(self._admitted)
+
+    def record_admission(self, absence: int) -> None:
+        write_private(self._admitted, str(absence))
 
     def record_room(self, size: int) -> None:
         if abs(size - self.room_when_whole) > size / 1000:

@@ -86,6 +86,7 @@ class Supervisor:
         self._start, self._keeper = seals.Start(node, seal), seals.Keeper(Path("starts"))
         self._in_doubt, self._version, self._caught_up = False, 0, False
         self._absences, self._marks = pairs.Absences(Path("data/absent")), set[str]()
+        self._admitted = self._disk.admitted
         self._has_last_mark = Poll(self._ask_the_ledger, PROBE_S)
         if not (self._empty or seal):
             self._doubt_the_disk()
@@ -183,6 +184,8 @@ class Supervisor:
             return pairs.waits(self._node, self._report(), self._peers, others)
 
         others = self._wait_until_content(waits)
+        if absence := pairs.absence_of(self._node, others):
+            self._disk.record_admission(absence)
         if pairs.third_is_missing(others) and not OVERRIDE.exists():
             [third], [second] = set(self._peers) - set(others), others.values()
             log.warning("going on without %s, since the ledger's last mark is here", third.name)
@@ -302,6 +305,7 @@ class Supervisor:
             has_last_mark=self._has_last_mark.value if self._marks else None,
             has_newest_disk=not self._in_doubt and (self._caught_up or self._start.is_vouched_for),
             absent=self._absences.versions,
+            admitted=self._admitted,
             monitor_started=self._ceph.has_started("monitor"),
             disk_bytes=disk_bytes,
             capacity_bytes=capacity_bytes,

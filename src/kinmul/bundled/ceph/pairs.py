@@ -60,15 +60,20 @@ def are_current(own: Report, others: Reports) -> bool:
     return bool(others) and known and any(each.has_last_mark for each in both)
 
 
+def absence_of(node: Node, others: Reports) -> int:
+    """The decision after which they went on without it, or 0. A record that only one has is outdated."""
+    recorded = [each.absent.get(node.name, 0) for each in others.values()]
+    return max(recorded, default=0) if all(recorded) else 0
+
+
 def waits(node: Node, own: Report, peers: list[Node], others: Reports) -> str:
     """What a node with data waits for before all else, or ""."""
     if third_is_missing(others) and not are_current(own, others):
         verdict = ": it lacks the ledger's last mark" if own.has_last_mark is False else ""
         return f"{names([peer for peer in peers if peer not in others])} to return, {IN_DOUBT}{verdict}"
-    # A record that only one of them has is outdated. And a monitor may have accepted one decision that never
-    # reached another.
-    recorded = max(each.absent.get(node.name, math.inf) for each in others.values())
-    if own.monitor_version > recorded + 1 and not own.has_last_mark:
+    # A monitor may have accepted one decision that never reached another.
+    recorded = absence_of(node, others)
+    if recorded not in (0, own.admitted) and own.monitor_version > recorded + 1 and not own.has_last_mark:
         return (
             "an operator, because the others went on without it from a disk that was older than its own; "
             "keep its folder, and start it on an empty one"

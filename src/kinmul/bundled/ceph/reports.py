@@ -59,10 +59,11 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     empty: bool = True
     in_doubt: bool = False  # its folder may be an old copy, and has not been compared with the others yet
     monitor_version: int = 0  # how far its monitor had come before it was started, until it has joined
-    # See pairs.py for these three:
+    # See pairs.py for these four:
     has_last_mark: bool | None = None  # until the disk was searched and the ledger has answered
     has_newest_disk: bool = False  # by its seal, or since it has not stopped
     absent: dict[str, int] = {}
+    admitted: int = 0  # its own absence, once it has passed that test; its monitor then learns more
     monitor_started: bool = False
     quorum: int = 0  # how many monitors are in a quorum with its own, that one included
     leads: bool = False
