@@ -7,11 +7,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
-| N161 | [Without TLS, whoever takes a stopped node's port hears signed requests](N161-an-impostor-hears-signed-requests.md) | a reviewing model |
 | N761 | [PC-Relate can list strangers of a minority ancestry if most samples lack many of their markers; `--geno` avoids it](N761-markers-that-most-samples-lack.md) | simulation |
-| N911 | [After all store nodes were down, one that does not return stops the replicated store](N911-the-store-waits-for-a-dead-node.md) | a testing model |
-| N912 | [A deleted cohort's sample IDs stay in the ledger's files beyond `policy.erase_within_s`](N912-deleted-ids-stay-in-the-ledgers-log.md) | a testing model |
-| N913 | [Under `kinmul up --ray`, any user of that Ray can read the administrator's token](N913-rays-users-read-the-token.md) | a testing model |
 | R20 | [A user who comes under a public name gets only one gateway](R20-public-names-get-one-gateway.md) | a testing model |
 | N1081 | [A block of a large table that goes blank under the running ledger is noticed only after some minutes](N1081-a-block-goes-blank-under-the-running-ledger.md) | a testing model |
 | N1132 | [Small jobs can wait behind larger ones, after 200 jobs beside one long job or behind a job that far outlasts its forecast](N1132-small-jobs-can-wait-behind-larger-ones.md) | a reviewing model |
@@ -21,11 +17,19 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1136 | [If the other racks have only a worker or two, a job may not be done until the store is back](N1136-last-tiles-stay-in-one-rack.md) | a testing model |
 | N1168 | [A ledger that goes back to a very recent snapshot can lose audit entries of reads unnoticed](N1168-the-last-reads-can-leave-the-audit-log.md) | a reviewing model |
 | N1138 | [A job waits until something is deleted if later uploads take its room, or if jobs together fill an S3 of unknown size](N1138-a-job-waits-for-room-until-something-is-deleted.md) | a reviewing model |
+| N162 | [An account on a cluster's own machine can use up the ledger's connections](N162-other-programs-ports-are-unbounded.md) | a testing model |
+| N1200 | [Without `--tls`, a relay at a stopped ledger's port can read and change what coordinators ask](N1200-the-bundled-ledger-speaks-no-tls.md) | a reviewing model |
+| N1201 | [After a power cut, a replicated ledger, or a store of four or more nodes, waits for every node](N1201-a-larger-store-waits-for-every-node.md) | a reviewing model |
+| N1202 | [Whoever takes over a worker can read and delete the whole store, and run code on the other workers](N1202-a-worker-holds-the-stores-key.md) | a reviewing model |
 
 ## Settled
 
 | | bug | found by |
 | --- | --- | --- |
+| N161 | [Without TLS, whoever takes a stopped node's port hears signed requests](N161-an-impostor-hears-signed-requests.md) | a reviewing model |
+| N911 | [After all store nodes were down, one that does not return stops the replicated store](N911-the-store-waits-for-a-dead-node.md) | a testing model |
+| N912 | [A deleted cohort's sample IDs stay in the ledger's files beyond `policy.erase_within_s`](N912-deleted-ids-stay-in-the-ledgers-log.md) | a testing model |
+| N913 | [Under `kinmul up --ray`, any user of that Ray can read the administrator's token](N913-rays-users-read-the-token.md) | a testing model |
 | N727 | [If samples are numbered, `keep` or `train` can take a copy of `pairs.unrelated()`, such as `sorted(...)`, for IDs](N727-copied-rows-are-read-as-ids.md) | a testing model |
 | R11 | [An append to a million people was not done after two minutes](R11-a-slow-append-to-a-million.md) | a run on 1,000 workers |
 | R21 | [A blank block of the ledger can still go unseen for a time](R21-blank-blocks-that-are-not-seen.md) | a testing model |
