@@ -208,7 +208,13 @@ def _policy(bucket: str) -> dict[str, object]:
     allowed = {
         "Effect": "Allow",
         "Principal": {"AWS": f"arn:aws:iam:::user/{USER}"},
-        "Action": ["s3:GetObject", "s3:PutObject", "s3:DeleteObject", "s3:ListBucket"],
+        "Action": [
+            "s3:GetObject",
+            "s3:PutObject",
+            "s3:DeleteObject",
+            "s3:ListBucket",
+            "s3:GetBucketVersioning",
+        ],
         "Resource": [bucket, f"{bucket}/*"],
     }
     deny = {"Effect": "Deny", "Principal": "*", "Resource": f"{bucket}/*"}
