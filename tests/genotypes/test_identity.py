@@ -13,6 +13,7 @@ import kinmul
 from kinmul.client import pca
 from kinmul.client.export import kin0
 from kinmul.client.export.pcs import GivenComponents
+from kinmul.client.results.pairs import _rows_of
 from kinmul.data.cohorts.identity import RowNumbers
 from kinmul.data.cohorts.name_lists import find_samples, listed_in
 from kinmul.data.cohorts.sources import open_source
@@ -258,3 +259,12 @@ def test_a_line_of_a_report_may_have_a_space_in_its_id(tmp_path):
     kinmul.qc(path := write(data, tmp_path / "york.vcf")).save(tmp_path / "york")
     line = (tmp_path / "york.het").read_text().splitlines()[2]
     assert found(tmp_path, line, open_source(path).labels) == ([1], 0)
+
+
+def test_prefer_finds_the_people_of_an_appended_vcf(tmp_path):
+    step = {"step": "append", "value": "b.vcf", "samples": 2, "markers": 9, "counts": {}}
+    pairs = SimpleNamespace(
+        ids=[SourceLabels(["ann", "bob"], ["a", "0"])], provenance={"inputs": [{"steps": [step]}]}
+    )
+    (tmp_path / "list").write_text("a ann\nb bob\n")
+    assert _rows_of(pairs, listed_in(tmp_path / "list"), print) == {0, 1}

@@ -300,6 +300,27 @@ def test_a_frame_that_counts_the_other_allele_is_refused(panel, people, align):
         open_inputs(panel, 2 - frame, align=align)
 
 
+@pytest.mark.parametrize("people", [1, 30])
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize("counts_minor", [True, False])
+def test_a_frame_that_counts_by_frequency_is_refused_beside_a_vcf(tmp_path, people, order, counts_minor):
+    data = study(100, SITES)
+    turned = (data.calls.mean(axis=0) > 1) == counts_minor
+    frame = pd.DataFrame(np.where(turned, 2 - data.calls, data.calls)[:people], columns=NAMES)
+    with pytest.raises(Refused, match="opposite alleles"):
+        open_inputs(*(write(data.take(slice(30, None)), tmp_path / "a.vcf"), frame)[::order])
+
+
+@pytest.mark.parametrize("drift", [0.15, 0.4], ids=["continents", "breeds"])
+@pytest.mark.parametrize("highest", [0.5, 0.99])
+def test_frames_of_distant_ancestries_count_the_same_alleles(drift, highest):
+    random = np.random.default_rng(5)
+    shared = highest * 50 ** -random.random(50_000)
+    own = random.beta(shared * (1 / drift - 1), (1 - shared) * (1 / drift - 1), (2, 1, len(shared)))
+    a, b = (pd.DataFrame(each).add_prefix("rs") for each in random.binomial(2, own.repeat(25, axis=1)))
+    assert np.array_equal(codes(open_inputs(a, b)[1]), b)
+
+
 def test_mind_counts_x_before_it_is_left_out(tmp_path):
     data = ALL.take(slice(30), slice(100))
     data.markers[90:] = [marker._replace(chromosome="X") for marker in data.markers[90:]]

@@ -76,6 +76,8 @@ def test_a_declared_species_keeps_all_its_autosomes_and_nothing_else(tmp_path, e
         (dict.fromkeys(range(1, 24), (40, 9 * MB)), "all end by 9,000,000"),
         (dict.fromkeys(range(1, 25), (15, 90)), "15 markers on chromosome 24"),
         ({1: (3, 200 * MB), 22: (3, 62 * MB), 23: (3, 52 * MB)}, "22 that reaches 62,000,000"),
+        ({1: (3, 275 * MB), 23: (3, 62 * MB)}, "1 that reaches 275,000,000"),
+        (dict.fromkeys([*range(1, 20), 23], (3, 25 * MB)), "19 chromosomes that all end by"),
     ],
 )
 def test_an_undeclared_species_is_refused_with_what_shows_it(tmp_path, chromosomes, sign):

@@ -30,6 +30,7 @@ NUMBERED = frozenset({"23", "24", "26"})  # X, Y and MT in people, and autosomes
 _MT_BASES = 17_000  # people's MT has 16,569
 _SHORT_BASES = range(10_000_000, 100_000_000)  # where a 23rd autosome ends. People's X ends at 155 million
 _ENOUGH = 20  # markers on a chromosome, for their number or their extent to show anything
+_MOST_AUTOSOMES = 18  # of the first 22. A sparse panel may have no marker on a few
 _MB = 1_000_000
 # Where people's autosomes end, in millions of bases: the most of any build from NCBI36 on, rounded up.
 _HUMAN_ENDS = (
@@ -96,7 +97,7 @@ class Census:
             return f"has {counts['24']:,} markers on chromosome 24, too many for people's Y"
         if min(counts["22"], counts["23"]) >= _ENOUGH and ends["23"] in _SHORT_BASES:
             return f"has a chromosome 23 that ends at {ends['23']:,}, too early for people's X"
-        in_doubt = counts["22"] and NUMBERED & counts.keys() and ends["23"] < _SHORT_BASES.stop
+        in_doubt = NUMBERED & counts.keys() and ends["23"] < _SHORT_BASES.stop
         return self._sign_in_autosomes() if in_doubt else None
 
     def _sign_in_autosomes(self) -> str | None:
@@ -106,10 +107,11 @@ class Census:
             if end > 1.05 * most * _MB:
                 return f"has a chromosome {number} that reaches {end:,}, too far for people's"
         # A quarter of people's genome lies beyond 100 million, so even a sparse panel has markers there.
-        if max(ends) > 100 * _MB or not all(self.counts[str(number + 1)] for number in range(len(ends))):
+        present = sum(bool(self.counts[str(number + 1)]) for number in range(len(ends)))
+        if max(ends) > 100 * _MB or present < _MOST_AUTOSOMES:
             return None
         if ends[0] >= _MB:
-            return f"has 22 chromosomes that all end by {max(ends):,}, too early for people's"
+            return f"has {present} chromosomes that all end by {max(ends):,}, too early for people's"
         if 2 * self.counts["24"] >= self.counts["22"] > 2:  # its positions are no bases, as on a linkage map
             return f"has {self.counts['24']:,} markers on chromosome 24, too many for people's Y"
         return None

@@ -25,7 +25,7 @@ from kinmul.data.cohorts.identity import RowNumbers
 from kinmul.data.cohorts.name_lists import find_samples, listed_in
 from kinmul.data.cohorts.reading import NameList, Names
 from kinmul.data.id_blocks import prefetch
-from kinmul.data.labels import SourceLabels
+from kinmul.data.labels import SourceLabels, Step
 from kinmul.errors import Refused
 from kinmul.protocol.models import PoorlyCalled
 
@@ -256,7 +256,8 @@ def read_preferred(prefer: Names | None, *, unrelated: bool, new: bool = False) 
 def _rows_of(pairs: Pairs, prefer: NameList, note: Callable[[str], None]) -> set[int]:
     """Samples without IDs go by their row numbers, as in the file of an unrelated set."""
     ids = pairs.ids[0] if pairs.ids[0].samples else SourceLabels(list(map(str, range(pairs.shape[0]))))
-    rows, absent = find_samples(prefer, ids, "prefer", prefer.file or "the list")
+    steps = [Step(**step) for step in pairs.provenance["inputs"][0].get("steps", ())]
+    rows, absent = find_samples(prefer, ids.with_history(steps), "prefer", prefer.file or "the list")
     if prefer.lines and not rows:
         raise Refused(
             "bad-input",
