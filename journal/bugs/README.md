@@ -505,3 +505,6 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1008 | [New jobs on a merged VCF that an earlier version stored make strangers relatives](N1008-an-earlier-merged-cohort-passes.md) | a testing model |
 | N1009 | [`keep=pairs.unrelated()` keeps relatives if samples share an ID, or have none](N1009-an-unrelated-set-keeps-relatives.md) | a testing model |
 | N1011 | [`--method gcta` was never compared with GCTA, no other program had read the matrix files, and `DP:GT` is not read as plink2 reads it](N1011-no-other-program-has-read-the-matrices.md) | a reviewing model |
+| N1010 | [`--prefer` misses the people of an appended VCF](N1010-prefer-misses-an-appended-vcf.md) | a testing model |
+| N1012 | [An array that counts the other allele at some markers is believed against a file](N1012-a-frame-that-counts-the-minor-allele.md) | a reviewing model |
+| N1013 | [An undeclared species loses autosomes if its panel has no marker on some chromosome](N1013-another-species-without-chromosome-22.md) | a reviewing model |
