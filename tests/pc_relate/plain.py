@@ -27,10 +27,23 @@ def founders(samples):
     return np.arange(samples) % 10 < 7
 
 
+def filled(calls, design):
+    """The training samples' calls, with what docs/pc-relate.md says that a missing one stands for."""
+    called, basis = calls < 3, np.linalg.qr(design)[0] * np.sqrt(len(design))
+    uncalled = np.square(basis[:, 1:]).T @ ~called / len(design)
+    if not (np.sqrt(np.square(uncalled).mean(axis=1)) > 0.0447).any():
+        return np.where(called, calls, (calls * called).sum(axis=0) / np.maximum(called.sum(axis=0), 1))
+    basis, whole = basis[:, :17], calls.astype(float)
+    ridge = np.diag(np.sqrt(4 * (basis**4).mean(axis=0)))[1:]
+    for column, has in zip(whole.T, called.T, strict=True):
+        fit = np.linalg.lstsq(np.vstack([basis[has], ridge]), np.pad(column[has], (0, len(ridge))))[0]
+        column[~has] = basis[~has] @ fit
+    return whole
+
+
 def kinships(calls, scores, trains):
     called, design = calls < 3, np.column_stack([np.ones(len(calls)), scores])
-    means = (calls * called)[trains].sum(axis=0) / np.maximum(called[trains].sum(axis=0), 1)
-    own = design @ np.linalg.lstsq(design[trains], np.where(called, calls, means)[trains])[0] / 2
+    own = design @ np.linalg.lstsq(design[trains], filled(calls[trains], design[trains]))[0] / 2
     counts = called & (own > 0.01) & (own < 0.99)
     residuals, deviations = (calls - 2 * own) * counts, np.sqrt(own * (1 - own) * counts)
     with np.errstate(invalid="ignore"):

@@ -28,8 +28,9 @@ from tests.pc_relate.plain import BOUND, families, founders, kinships
 from tests.steps.local import exact_components, run, sine, standardised
 
 RECORDED = {
-    UNSET: "a13ae9c40525 6795768c9a6a 0fa339841f67 f784b5f5a796",
-    2: "a93ef29b27da 9ce3e42c55e3 beedee43e68a 7f5c91cc6e37",
+    (UNSET, UNSET): "a13ae9c40525 6795768c9a6a 0fa339841f67 f784b5f5a796",
+    (2, UNSET): "a93ef29b27da 9ce3e42c55e3 beedee43e68a 7f5c91cc6e37",
+    (2, True): "a93ef29b27da ead802d7d599 66517bb143f6 348fc5a223ad",
 }
 
 
@@ -40,16 +41,15 @@ def each_path(request, monkeypatch):
 
 
 def fitted(calls, trains, version=VERSION, **fields):
-    answer = run(
-        Ancestry(training=np.packbits(trains, bitorder="little").tobytes(), version=version, **fields), calls
-    )
+    analysis = Ancestry(training=np.packbits(trains, bitorder="little").tobytes(), version=version, **fields)
+    answer = run(analysis if "predicts_missing" in fields else analysis.as_planned(has_missing=True), calls)
     used = answer.by_sample.any(axis=0)
     return answer.by_sample[:, used].copy(order="C"), answer.by_marker[:, used].T
 
 
 def regressed(calls, scores, trains):
     numbers = ancestry_model.in_rows(np.column_stack([trains, scores]).astype("f"), calls.shape[1])
-    return run(Regression(components=scores.shape[1]), calls, numbers)
+    return run(Regression(components=scores.shape[1]).as_planned(has_missing=True), calls, numbers)
 
 
 def by_definition(calls, scores, coefficients):
@@ -138,7 +138,7 @@ def test_the_largest_residuals_add_up_exactly(each_path):
 
 def test_neither_screen_loses_a_pair_that_lies_exactly_at_the_minimum(each_path):
     ruled_out = []
-    for case in [*map(hostile, range(20)), *map(uniform, [0, 0.005, 0.03, 0.4, 1, 1.95, 1.99])]:
+    for case in [*map(hostile, range(20)), *map(uniform, [-1, 0, 0.005, 0.03, 0.4, 1, 1.95, 1.99, 2.5])]:
         sums = by_definition(*case)
         values = sums[..., 0] / np.maximum(sums[..., 1], 1)
         minima = np.unique(values[values > 0])
@@ -165,16 +165,17 @@ def test_the_second_screens_leave_few_strangers_although_many_calls_are_missing(
         assert passed[reference >= 0.0442].all() and passed[reference < 0.0442].mean() < 0.01
 
 
-@pytest.mark.parametrize("version", RECORDED)
-def test_the_model_and_both_reducers_give_their_recorded_bits(each_path, version):
+@pytest.mark.parametrize(("version", "predicts"), RECORDED)
+def test_the_model_and_both_reducers_give_their_recorded_bits(each_path, version, predicts):
     """A lost tile must be computed again to its recorded hash, also by a later version."""
     noise = np.frombuffer(blake3(b"genotypes").digest(93 * 700), np.uint8).reshape(93, 700)
     calls = np.where(noise[3:] < 128, noise[np.arange(90) % 3] % 3, noise[3:] % 4).astype(np.uint8)
-    model, pairs = fitted(calls, founders(90), version), np.column_stack(np.triu_indices(90))
+    model = fitted(calls, founders(90), version, predicts_missing=predicts)
+    pairs = np.column_stack(np.triu_indices(90))
     recounted = np.hstack([pairs, np.ones((len(pairs), 5), int), next(recounts(calls, *model, pairs))])
     tile = ExactTile([], range(90), range(90), 700, recounted=recounted, scores=model[0])
     made = *model, PcRelate(within=True).laid_out(tile), PcRelateMatrix(0.05, within=True).laid_out(tile)
-    assert " ".join(blake3(each.tobytes()).hexdigest(6) for each in made) == RECORDED[version]
+    assert " ".join(blake3(each.tobytes()).hexdigest(6) for each in made) == RECORDED[version, predicts]
 
 
 def test_kinships_agree_with_float64_whatever_the_components_scale_and_order():
@@ -261,6 +262,7 @@ def test_one_of_each_set_of_inbred_duplicates_trains():
 def test_millions_of_markers_fit_the_default_memory_and_change_no_bit():
     for markers in 800_000, 3_000_000:
         analysis = Ancestry(version=VERSION, columns_at_once=ancestry.columns_at_once(16, markers))
+        analysis = analysis.as_planned(has_missing=True)
         job = SimpleNamespace(reducer=analysis, a=SimpleNamespace(samples=3000, markers=markers, missing=1))
         assert leader_bytes(job) < LEADING_SHARE * 2**31
     calls = families(200, 3000, groups=5)

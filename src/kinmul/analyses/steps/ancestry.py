@@ -2,7 +2,7 @@
 
 The components are first made orthogonal among the training samples, in their order, with a mean of 0 and a
 mean square of 1. That changes no prediction, and makes each slope a mean. A missing call stands for its
-marker's mean.
+marker's mean, unless so many are missing that `called_fit.py` takes over.
 
 In the answer a sample has 1 if it trained and else 0, and then its components. A marker has its mean count,
 and then its slopes. Columns beyond the components that were kept are zero.
@@ -10,13 +10,15 @@ and then its slopes. Columns beyond the components that were kept are zero.
 
 import math
 from collections.abc import Callable
+from typing import Self
 
 import numpy as np
 from blake3 import blake3
 from msgspec import UNSET, UnsetType
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from kinmul.analyses.steps import standardised
+from kinmul.analyses.steps import called_fit, standardised
 from kinmul.analyses.steps.ancestry_model import LARGEST
 from kinmul.analyses.steps.interface import Analysis, Answer, Genotypes, NoAnswer, Steps
 from kinmul.analyses.steps.standardised import ABOVE_NOISE, Standardised
@@ -46,11 +48,20 @@ class Regression(Analysis, frozen=True, tag="regression"):
 
     components: int = CANDIDATES
     columns_at_once: int | UnsetType = UNSET  # in a step, if not all. It saves memory, and changes no bit
+    # Whether it may use `called_fit.py`. New plans say so if calls are missing, and earlier ones do not.
+    predicts_missing: bool | UnsetType = UNSET
 
     takes_numbers = True
     needs_autosomes = True
     answers_by_marker = True
     quantity = "Regressions of the genotypes on principal components"
+
+    def as_planned(self, *, has_missing: bool) -> Self:
+        return replace(self, predicts_missing=True) if has_missing else self
+
+    @property
+    def protocol(self) -> int:
+        return 19 if self.predicts_missing else super().protocol
 
     @property
     def answer_columns(self) -> int:
@@ -74,6 +85,9 @@ class Regression(Analysis, frozen=True, tag="regression"):
         by_marker = max(40 * min(1 + self._width, self.answer_columns), 80 + 8 * self.answer_columns)
         return 40 * self.answer_columns * samples + by_marker * markers
 
+    def bytes_for_missing_calls(self, samples: int, markers: int) -> int:
+        return called_fit.working_bytes(self.components, markers) if self.predicts_missing else 0
+
     @property
     def _width(self) -> int:
         """The columns of a step."""
@@ -90,7 +104,14 @@ class Regression(Analysis, frozen=True, tag="regression"):
         return np.vstack(parts)
 
     def describe_missing_calls(self) -> str:
-        return "A missing call was taken to be its marker's mean among the training samples."
+        mean = "A missing call was taken to be its marker's mean among the training samples"
+        if not self.predicts_missing:
+            return f"{mean}."
+        return (
+            f"{mean}, unless uncalled samples had over {called_fit.MOST_UNCALLED:.2%} of a component's "
+            "squares, as a root mean square over the markers. Then it was predicted from up to "
+            f"{called_fit.PREDICTORS} components, by ridge regression among the called training samples."
+        )
 
     def describe_reduction(self) -> str:
         return "Each marker was fitted by least squares among the training samples."
@@ -116,6 +137,11 @@ class Regression(Analysis, frozen=True, tag="regression"):
         )
         by_sample[0], by_marker[0] = trains, means
         by_sample[1 : 1 + len(scores)] = scores
+        if self.predicts_missing and genotypes.has_missing:
+            design = by_sample[: 1 + len(scores)] * trains
+            if (yield from called_fit.is_needed(design, genotypes.markers, self._width)):
+                yield from called_fit.fit(design, self._width, by_marker[: len(design)])
+                return Answer(by_sample.T[:0], by_sample.T, by_marker.T)
         z, factors = Standardised(genotypes, frequencies), np.sqrt(means * (1 - means / 2)) / count
         for top in range(0, len(scores), self._width):
             sums = yield from z.transposed_times(scores[top : top + self._width] * trains)

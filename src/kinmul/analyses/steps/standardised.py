@@ -82,7 +82,7 @@ class Standardised:
         for column, (row, length) in enumerate(zip(by_marker, _lengths(by_marker), strict=True)):
             if self.fine:
                 both = np.stack([weighted := row * self._weights, weighted * self._means])
-                for scale, rounded in _twice_rounded(both[: len(self._planes)], 1):
+                for scale, rounded in twice_rounded(both[: len(self._planes)], 1):
                     limbs.add(column, scale)[:] = rounded
             else:
                 self._round(limbs, column, row, self._weights, length / (self._spread or 1))
@@ -115,7 +115,7 @@ class Standardised:
         none, one, two = np.square(self.values()).T
         terms = np.stack([(two - none) / 2, -none, one - (none + two) / 2])
         planes: tuple[Plane, ...] = ("dosage", "missing", "heterozygous")
-        limbs = list(_twice_rounded(terms, 1))  # since the terms of a rare allele cancel
+        limbs = list(twice_rounded(terms, 1))  # since the terms of a rare allele cancel
         [sums] = yield Step("markers", planes, np.stack([each for _, each in limbs], axis=1).astype(np.int32))
         return dense.total(sums / np.array([[scale] for scale, _ in limbs])) + dense.total(none)
 
@@ -130,7 +130,7 @@ class Standardised:
         if _UNIT_ERROR / scale <= MOST_ERROR * typical:
             scaling.round_row(row, weights, scale, limbs.add(column, scale), self._means)
             return
-        for scale, rounded in _twice_rounded(scaling.weighted(row, weights), headroom):
+        for scale, rounded in twice_rounded(scaling.weighted(row, weights), headroom):
             place = limbs.add(column, scale)
             place[0] = rounded
             if len(place) > 1:
@@ -162,7 +162,7 @@ def _lengths(rows: Vectors) -> Matrix:
     return np.sqrt(squares)
 
 
-def _twice_rounded(column: Matrix, headroom: int) -> Iterator[tuple[float, Matrix]]:
+def twice_rounded(column: Matrix, headroom: int) -> Iterator[tuple[float, Matrix]]:
     """A column of integers and another of what that leaves, each with its scale."""
     scale = scale_for(headroom * max(column.max(), -column.min()))
     scaled = np.multiply(column, scale, column)

@@ -4,6 +4,8 @@ The components and the training set come from the result's .pcs file, since they
 Only their IDs and their numbers are compared, with the input and with the provenance.
 """
 
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -11,10 +13,12 @@ import numpy as np
 
 from kinmul.client.transport.transfer import in_parallel
 from kinmul.client.verify import recheck_pc_relate
-from kinmul.client.verify.recheck_pc_relate import Floats
+from kinmul.client.verify.recheck_pc_relate import Floats, Packed
 from kinmul.client.verify.sampling import Numbers, only
 from kinmul.data.cohorts.source import Source
 from kinmul.errors import Corrupt, Refused
+
+_SUMS = 1 << 22  # of a thread at a time, where each marker needs a matrix of them
 
 
 class Model:
@@ -24,13 +28,7 @@ class Model:
         _require_as_recorded(path, self._designs, provenance)
         trained = self._designs[:, :1].copy()
         self._designs[:, 0] = 1
-        weights = self._designs * trained
-
-        def part(span: tuple[int, int]) -> Floats:
-            return recheck_pc_relate.totals(source.packed(*span), weights[slice(*span)], source.markers)
-
-        totals = sum(in_parallel(part, list(source.spans())), start=np.zeros((2, 1, 1)))
-        self._coefficients = recheck_pc_relate.coefficients(weights, *totals)
+        self._coefficients = fit(source, self._designs * trained)
 
     def restrict(self, rows: Numbers) -> Source:
         """From now on it has only these samples, which it returns."""
@@ -51,6 +49,31 @@ class Model:
             f"The components and the training set were taken on trust from {self._path.name}. With those, "
             f"rounding would have excused an error of up to {max(self._bounds):.1g} in a kinship."
         )
+
+
+def fit(source: Source, weights: Floats) -> Floats:
+    """Each marker's coefficients. The weights are the designs, or zeros for a sample that did not train."""
+
+    def summed(part: Callable[[Packed, Floats], Floats]) -> Floats:
+        spans = list(source.spans())
+        parts = in_parallel(lambda span: part(source.packed(*span), weights[slice(*span)]), spans)
+        return sum(parts, start=np.zeros(()))
+
+    def totals(packed: Packed, own: Floats) -> Floats:
+        return recheck_pc_relate.totals(packed, np.hstack([own, own * own]), source.markers)
+
+    def missing_products(first: int, stop: int, packed: Packed, own: Floats) -> Floats:
+        some = packed[:, first // 4 : -(-stop // 4)]
+        return recheck_pc_relate.missing_totals(some, recheck_pc_relate.products(own), stop - first)
+
+    (copies, missing), (_, missing_squares) = np.split(summed(totals), 2, axis=1)
+    if not recheck_pc_relate.lacks_many_calls(weights, missing_squares):
+        return recheck_pc_relate.coefficients(weights, copies, missing)
+    step, fitted = _SUMS // recheck_pc_relate.products(weights[:1]).size // 4 * 4, []
+    for first in range(0, source.markers, step):
+        sums = summed(partial(missing_products, first, stop := min(first + step, source.markers)))
+        fitted.append(recheck_pc_relate.predicting_coefficients(weights, copies[:, first:stop], sums))
+    return np.hstack(fitted)
 
 
 def rounded_up(difference: float) -> float:

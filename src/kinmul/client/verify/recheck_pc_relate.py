@@ -13,6 +13,7 @@ Floats = NDArray[np.float64]
 Packed = NDArray[np.uint8]
 
 _BYTES = 128  # of each row at a time
+_PREDICTORS = 17  # the terms of a design that predict a missing call
 _TIE = 1e-12  # a mean over 2²² samples that is not the limit lies over 10⁻⁹ from it
 _CALLS = np.array([[byte >> shift & 3 for shift in (0, 2, 4, 6)] for byte in range(256)], np.uint8)
 
@@ -27,6 +28,35 @@ def coefficients(weights: Floats, copies: Floats, missing: Floats) -> Floats:
     """By least squares, with a marker's mean for a missing call. Weights are the designs that train."""
     means = copies[0] / np.maximum(weights[:, 0].sum() - missing[0], 1)
     return np.asarray(np.linalg.pinv(weights.T @ weights) @ (copies + missing * means))
+
+
+def lacks_many_calls(weights: Floats, missing_squares: Floats) -> bool:
+    """By the rule of docs/pc-relate.md. `missing_squares` are the `totals` of the squared weights."""
+    squares = np.square(weights).sum(axis=0)[1:, None]
+    shares = missing_squares[1:] / np.where(squares > 0, squares, 1)
+    return bool((np.sqrt(np.square(shares).mean(axis=1)) > 0.0447).any())
+
+
+def products(weights: Floats) -> Floats:
+    """(samples, terms · predictors): each term of a design times each that predicts."""
+    return (weights[:, :, None] * weights[:, None, :_PREDICTORS]).reshape(len(weights), -1)
+
+
+def missing_totals(packed: Packed, weights: Floats, markers: int) -> Floats:
+    """The second half of `totals`."""
+    slabs = (_calls(packed, start, markers) for start in range(0, packed.shape[1], _BYTES))
+    return np.hstack([weights.T @ (calls == 3).astype(np.float64) for calls in slabs])
+
+
+def predicting_coefficients(weights: Floats, copies: Floats, missing_products: Floats) -> Floats:
+    """By least squares, with a missing call predicted by a ridge regression among the called samples."""
+    whole, size = weights.T @ weights, min(weights.shape[1], _PREDICTORS)
+    uncalled = missing_products.T.reshape(-1, len(whole), size)
+    ridges = 4 * (weights[:, 1:size] ** 4).sum(axis=0) / whole[0, 0]
+    called = whole[:size, :size] - uncalled[:, :size] + np.diag([0, *np.where(ridges > 0, ridges, 1)])
+    called[:, 0, 0] = np.maximum(called[:, 0, 0], 1)
+    predicted = uncalled @ np.linalg.solve(called, copies[:size].T[:, :, None])
+    return np.asarray(np.linalg.pinv(whole) @ (copies + predicted[:, :, 0].T))
 
 
 def kinships(
