@@ -69,6 +69,8 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [PC-Relate from the plain product](pc-relate.md)
 - [Which components PC-Relate gets](components-for-pc-relate.md)
 - [Analyses of untypical cohorts](analyses-of-untypical-cohorts.md)
+- [Missing calls in PC-Relate's regression](missing-calls-in-the-regression.md)
+- [What `verify` takes on trust](what-verify-takes-on-trust.md)
 
 ## Reading genotype files
 

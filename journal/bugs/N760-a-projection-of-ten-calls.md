@@ -6,6 +6,6 @@ Status: fixed. Found by a reviewing model.
 
 **Cause.** Nothing looked at the call rates in the answer.
 
-**Fix.** Saving a projection names the samples that lack half of their calls and have under 1,000. A PCA's answer has no call rates, so the samples that it projects itself are not judged.
+**Fix.** Saving a projection names the samples that lack half of their calls and have under 1,000. N1047 does the same for a PCA.
 
 **Test.** `test_verify_passes_the_components_of_a_cohort_with_a_nearly_empty_sample` in `tests/steps/test_commands.py`.

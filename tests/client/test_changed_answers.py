@@ -87,7 +87,13 @@ def changing(ending, before, after, times):
 
 @pytest.mark.parametrize(
     ("before", "after"),
-    [(b'"york2"', b'"york3"'), (b'"grid":[', b'"grid":[1'), (b'"shape":[30', b'"shape":[20')],
+    [
+        (b'"york2"', b'"york3"'),
+        (b'"grid":[', b'"grid":[1'),
+        (b'"shape":[30', b'"shape":[20'),
+        (b'"kind":"kinship","minimum":null', b'"kind":"kinship","minimum":0.1'),
+        (b'"kind":"kinship"', b'"kind":"kinship","new_from":[9,9]'),
+    ],
 )
 def test_a_manifest_that_a_coordinator_changed_is_fetched_again_or_refused(cluster, york, before, after):
     right = kinmul.kinship(york, client=cluster.connect()).manifest

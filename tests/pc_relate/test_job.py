@@ -2,8 +2,11 @@
 
 import itertools
 import json
+import os
 import re
 import shutil
+import subprocess
+import sys
 import warnings
 from dataclasses import replace
 from pathlib import Path
@@ -228,7 +231,8 @@ def test_kinships_that_a_rare_ancestry_distorts_are_named(client):
 def test_verify_reads_the_ids_in_every_file(client, here, main, part):
     job = json.loads(Path("a.grm.json").read_text())["provenance"]["job"]
     client.job(job).result().save("a", format="saige")
-    assert "taken on trust" in kinmul.verify(main, "a.bed", missing="pairwise").caveats[0]
+    assert "taken on trust" not in str(kinmul.verify(main, "a.bed", missing="pairwise").caveats)
+    assert "taken on trust" in kinmul.verify(main, "a.bed", missing="pairwise", sample=9).caveats[0]
     text = Path(part).read_text()
     for changed in re.sub(r"\bs5\b", "s6", text), "".join(text.splitlines(keepends=True)[:-1]), None:
         Path(part).write_text(changed) if changed else Path(part).unlink()
@@ -242,6 +246,131 @@ def test_verify_notices_that_components_were_dropped(client, here):
         Path(f"b.{ending}").replace(f"a.{ending}")
     with pytest.raises(kinmul.Corrupt, match="has 0 components"):
         kinmul.verify("a.kin0", "a.bed", missing="pairwise")
+
+
+@pytest.mark.parametrize("count", [None, 3])
+def test_relatives_in_a_given_training_set_do_not_become_components(client, count):
+    calls = (rng := np.random.default_rng(0)).binomial(2, 0.3, (100, 9000))
+    calls[1], calls[3] = calls[0], rng.binomial(1, calls[2] / 2) + rng.binomial(1, 0.3, 9000)
+    with pytest.warns(UserWarning) as said:
+        pairs = related(client, calls, pcs=count, train=np.ones(100, bool)).to_pandas()
+    assert pairs["DEGREE"].tolist() == ["duplicate", "parent-child"]
+    assert "did not train (2)" in str(said[0].message)
+
+
+def test_chance_pairs_cost_no_place_in_the_training_set_and_are_named_in_an_unrelated_set(client):
+    calls = np.random.default_rng(0).binomial(2, 0.3, (80, 20_000))
+    calls[:40, 10_050:] = calls[40:, :9950] = 3
+    king, _, fitted = related(client, calls).provenance["model"]["steps"]
+    assert fitted["samples"] == 80
+    with pytest.warns(UserWarning, match="may be chance") as said:
+        kept = client.job(king["value"]).result().unrelated()
+    assert f"({80 - len(kept)})" in str(said[0].message)
+    calls[:, 2000:] = 3
+    with pytest.raises(kinmul.Refused, match="80 samples have too few calls"):
+        related(client, calls)
+
+
+@pytest.mark.parametrize("count", [None, 2])
+def test_verify_rechecks_the_components_and_the_training_set_that_the_service_chose(client, tmp_path, count):
+    """A faulty service is played by a result of other choices, under the provenance of a sound one."""
+    calls, out = families(100, 9000), tmp_path / "a.kin0"
+    given = np.where(calls == 3, -1, calls.astype(np.int8))
+    (sound := related(client, calls, pcs=count)).save(out)
+    assert "taken on trust" not in str(kinmul.verify(out, given, missing="pairwise").caveats)
+    trains = pcs.used_by(sound)[:, 0] > 0
+    scores = kinmul.pca(given, 3, client, train=trains, missing="pairwise").scores
+    moved = scores[:, :2] * np.where(trains, 1, 0.9)[:, None]
+    for fault, choices in (
+        ("components", {"pcs": scores[:, [0, 2]], "train": trains}),
+        ("components", {"pcs": moved, "train": trains}),
+        ("5 is left out, and related to nobody", {"pcs": count, "train": trains & (np.arange(100) != 5)}),
+    ):
+        related(client, calls, **choices).save(out)
+        assert "taken on trust" in kinmul.verify(out, given, missing="pairwise").caveats[0]
+        notes = json.loads((described := tmp_path / "a.kin0.json").read_text())
+        *steps, last = sound.provenance["model"]["steps"]
+        notes["provenance"]["model"]["steps"] = [*steps, last | {"samples": int(choices["train"].sum())}]
+        described.write_text(json.dumps(notes))
+        with pytest.raises(kinmul.Corrupt, match=f"does not follow from .*{fault}"):
+            kinmul.verify(out, given, missing="pairwise")
+
+
+@pytest.mark.parametrize("method", ["king", "pc-relate"])
+def test_verify_rechecks_an_unrelated_set(client, run, method):
+    calls = CALLS[:60].copy()
+    calls[5, 40:] = 3
+    write(replace(study(*calls.shape), calls=calls), Path("a.bed"))
+    run(f"kinship a.bed --method {method} --missing pairwise --min 0.0884 -o a.kin0 --unrelated keep")
+    assert "keep is an unrelated set" in run("verify a.kin0 a.bed --missing pairwise --unrelated keep").stderr
+    kept, everybody = Path("keep").read_text(), Path("a.fam").read_text().splitlines()
+    line = ["\t".join(each.split()[:2]) + "\n" for each in everybody]
+    for fault, changed in {
+        "are in it, and related": kept + line[7],
+        "s5 is in it, and is poorly called": kept + line[5],
+        "s4 is left out": kept.replace(line[4], ""),
+        "repeats a sample": kept + line[4],
+        "names none": kept + "0\tnobody\n",
+    }.items():
+        Path("keep").write_text(changed)
+        with pytest.raises(kinmul.Corrupt, match=fault):
+            kinmul.verify("a.kin0", "a.bed", missing="pairwise", unrelated="keep")
+
+
+@pytest.mark.parametrize("filtered", ["first", "batch", "whole", "first batch whole"])
+def test_verify_filters_each_part_of_a_grown_cohort_as_it_was_filtered(client, tmp_path, filtered):
+    people, out = replace(study(60, 3000), calls=families(60, 3000)), tmp_path / "a.kin0"
+    first, batch = (
+        write(people.take(slice(40)), tmp_path / "a.bed"),
+        write(people.take(slice(40, 60)), tmp_path / "b.bed"),
+    )
+    given = {"missing": "pairwise", "absent": "missing"}
+    own = {part: given | {"maf": 0.06 if part in filtered else None} for part in ("first", "batch", "whole")}
+    grown = client.append(client.upload(first, **own["first"]), batch, align=True, **own["batch"])
+    kinmul.kinship(grown, min=0.1, client=client, **own["whole"]).save(out)
+    assert kinmul.verify(out, first, batches=[batch], align=True, maf=0.06, **given).provenance_compared
+    with pytest.raises(kinmul.Refused, match="was not made from"):
+        kinmul.verify(out, first, batches=[batch], align=True, maf=0.1, **given)
+
+
+def test_new_pairs_pass_verify_with_poorly_called_samples_and_never_for_all_pairs(cluster, client, tmp_path):
+    calls, out = np.where(CALLS[:40] == 3, -1, CALLS[:40].astype(np.int8)), tmp_path / "a.kin0"
+    calls[[5, 35], 40:] = -1
+    grown = client.append(client.upload(calls[:30], missing="pairwise"), calls[30:], missing="pairwise")
+    with pytest.warns(UserWarning, match="too few calls"):
+        (pairs := kinmul.kinship(grown, calls[30:], 0.1, "pairwise", client, new=True)).save(out)
+    assert [(each.cohort, each.row) for each in pairs.poorly_called()] == [(1, 35), (2, 5)]
+    assert kinmul.verify(out, calls, calls[30:], missing="pairwise").pairs
+    with httpx.Client(base_url=cluster.url, headers={"Authorization": f"Bearer {cluster.token}"}) as http:
+        jobs = (
+            kinmul.kinship(grown, None, 0.1, "pairwise", client, new=new).outline.job for new in (False, True)
+        )
+        whole, new = (http.get(f"/v1/jobs/{job}/text").text for job in jobs)
+    (bare := tmp_path / "bare.kin0").write_text(whole)
+    assert kinmul.verify(bare, calls, min=0.1, missing="pairwise").pairs
+    for text in new, whole.replace("\n0\t7\t", "\n0\t6\t"):
+        bare.write_text(text)
+        with pytest.raises(kinmul.Corrupt, match="is wrong"):
+            kinmul.verify(bare, calls, min=0.1, missing="pairwise")
+
+
+@pytest.mark.parametrize(
+    ("command", "name"), [("multiply", "a.npy"), ("multiply", "a.zarr"), ("kinship", "a.kin0"), ("grm", "a")]
+)
+def test_saving_without_room_names_the_file_and_keeps_the_earlier_one(
+    cluster, client, tmp_path, command, name
+):
+    (result := getattr(kinmul, command)(CALLS[:60, :2000] % 3, client=client)).save(tmp_path / name)
+    before = {each: each.is_file() and each.read_bytes() for each in tmp_path.rglob("*")}
+    fetch = [
+        "sh",
+        "-c",
+        f'ulimit -f 2; "$0" -B -m kinmul fetch {result.outline.job} -o {name}',
+        sys.executable,
+    ]
+    ended = subprocess.run(fetch, cwd=tmp_path, env=os.environ | cluster.env, capture_output=True, text=True)
+    assert ended.returncode == 1 and re.search(f"{name}.* was not saved, for lack of room", ended.stderr)
+    assert {each: each.is_file() and each.read_bytes() for each in tmp_path.rglob("*")} == before
 
 
 def test_verify_checks_the_poorly_called_samples_and_the_counts_of_degrees(client, tmp_path):
@@ -479,9 +608,12 @@ def test_the_page_has_the_files_and_the_warnings_of_the_command_line(cluster, cl
         shown(kinmul.grm(x, method=method, **given), "x")
         expect(page.locator(".scale")).to_contain_text("≤ -0.")
     shown(kinmul.multiply(x, above=9000, **given), "x", ".tsv")
-    shown(components := kinmul.pca(x, 2, train=np.arange(62) > 24, **given), "x")
+    [caution] = shown(components := kinmul.pca(x, 2, train=np.arange(62) > 24, **given), "x")
+    assert "(2): s3 (0 calls), s4 (9 calls)" in caution
+    expect(page.locator("#review")).to_have_text(caution)
     expect(page.locator("#table .legend span")).to_have_text(["37 trained", "24 projected"])
-    shown(kinmul.project(y, tmp_path / components.outline.job / "x", **given), "y-x_loadings")
+    [caution] = shown(kinmul.project(y, tmp_path / components.outline.job / "x", **given), "y-x_loadings")
+    expect(page.locator("#review")).to_have_text(caution)
 
 
 def test_the_page_counts_the_samples_that_trained_a_model(cluster, page, saved):

@@ -210,6 +210,13 @@ def are_identical_lines(pairs: NDArray[np.void]) -> NDArray[np.bool_]:
     return np.asarray((differences == 0) & (pairs["nsnp"] >= IDENTICAL_MARKERS))
 
 
+def may_be_chance(pairs: NDArray[np.void], markers: int) -> NDArray[np.bool_]:
+    """Whether two samples lack at least half of the markers, and share too few to support any degree."""
+    names, numbers = degree_numbers(pairs)
+    few = (2 * pairs["nsnp"] <= markers) & (numbers == names.index("unknown"))
+    return np.asarray(few & ~are_identical_lines(pairs))
+
+
 def poorly_called(calls: NDArray[np.void], markers: int, threshold: float | None) -> NDArray[np.void]:
     """Those of the CALLS records whose samples cannot be told from a relative at the threshold, each once.
 

@@ -203,12 +203,17 @@ class ChanceEntries:
         return " ".join(sentences)
 
 
+def too_few_to_place(calls: NDArray[np.number], markers: int) -> NDArray[np.bool_]:
+    """Whether each sample lacks so many calls that its components are largely chance."""
+    return (2 * calls <= markers) & (calls < _CALLS_TO_PROJECT)
+
+
 def describe_few_calls(ids: SourceLabels, calls: NDArray[np.int64], markers: int) -> str:
-    """Names the samples whose projections rest on too few calls. Empty if there are none."""
-    rows = np.flatnonzero((2 * calls <= markers) & (calls < _CALLS_TO_PROJECT)).tolist()
+    """Names the samples whose components rest on too few calls. Empty if there are none."""
+    rows = np.flatnonzero(too_few_to_place(calls, markers)).tolist()
     named = some_of([f"{ids.iid(row)} ({calls[row]:,} calls)" for row in rows[: _NAMED + 1]])
     return named and (
-        f"Samples whose projections are nan or largely chance, for lack of calls ({len(rows):,}): {named}. "
+        f"Samples whose components are nan or largely chance, for lack of calls ({len(rows):,}): {named}. "
         "Leave them out with --mind or --remove."
     )
 

@@ -114,6 +114,9 @@ def verify(
     sample: Annotated[int | None, _SAMPLE] = None,
     batch: Annotated[list[str] | None, _BATCH] = None,
     onto: Annotated[Path | None, typer.Option(help="For a projection, the prefix of its components.")] = None,
+    unrelated: Annotated[
+        Path | None, typer.Option(help="For a .kin0 file, its list of unrelated samples.")
+    ] = None,
     reading: Reading = options.READING,
     all_chromosomes: options.AllChromosomes = False,
     json: options.Json = False,
@@ -135,6 +138,7 @@ def verify(
             sample=sample,
             batches=batch or (),
             onto=onto,
+            unrelated=unrelated,
             all_chromosomes=all_chromosomes,
             **options.keywords(reading),
         )
@@ -151,6 +155,7 @@ def verify(
     if verified.sampled:
         verdict = f"has passed a check of a sample: {verified.sampled}"
     scope = f" It has {verified.scope}." if verified.scope else ""
+    scope += f" {unrelated} is an unrelated set by those pairs." if unrelated else ""
     confirm(" ".join([f"{table} {verdict}.{scope} {hashes}.", *verified.caveats]), verified, json)
 
 

@@ -35,7 +35,7 @@ from kinmul.client.job import Job, ResultT
 from kinmul.client.requests import Computing, Monitor, PreparedJob, deleted_if_refused
 from kinmul.client.results.components import Scores
 from kinmul.client.results.grm import RelationshipMatrix, SparseRelationshipMatrix
-from kinmul.client.results.pairs import Pairs, unrelated_rows
+from kinmul.client.results.pairs import Pairs, training_rows
 from kinmul.client.transport.service import validated
 from kinmul.data.cohorts.name_lists import listed_in
 from kinmul.data.cohorts.reading import NameList, Reading
@@ -223,7 +223,7 @@ class _Stages:
             self.monitor.note(
                 f"Too few training samples share the ancestry of these: {self._named(few)}. The components "
                 "explain part of their own genotypes, so their kinships with relatives come out too low. "
-                "Compare those with KING's."
+                "A family that has become a component does the same. Compare those kinships with KING's."
             )
         self._record(fitted.outline.reducer, fitted.outline.job, trained, components=count)
         parts = answer.by_marker.T[: 1 + count], self._in_rows(answer.by_sample[:, : 1 + count])
@@ -245,16 +245,17 @@ class _Stages:
         ids = self.cohort.labels().samples
         return some_of([ids[row] if ids else str(row) for row in rows.tolist()])
 
-    def _without_inbred_duplicates(self, rows: NDArray[np.integer]) -> NDArray[np.integer]:
+    def _without_inbred_duplicates(self, rows: NDArray[np.integer], *, given: bool) -> NDArray[np.integer]:
         """KING does not find them, and each pair would become a component that explains its kinship away."""
         found = np.intersect1d(inbred.inbred_rows(self.cohort._open("pairwise")), rows)
         if len(found) < 2:
             return rows
-        self.monitor.note(
-            f"KING cannot find the relatives of {len(found):,} inbred samples: {self._named(found)}. Only "
-            "their duplicates were kept out of the training set, so their families may pass for ancestry. "
-            "--train names unrelated ones."
-        )
+        if not given:
+            self.monitor.note(
+                f"KING cannot find the relatives of {len(found):,} inbred samples: {self._named(found)}. "
+                "Only their duplicates were kept out of the training set, so their families may pass for "
+                "ancestry. --train names unrelated ones."
+            )
         matrix = self._run([], self.computing, reducer="grm", method="gcta", minimum=inbred.LEAST_ENTRY)
         rows = inbred.without_duplicates(rows, found, matrix.read())
         self._record("grm", matrix.outline.job, len(rows))
@@ -263,17 +264,40 @@ class _Stages:
     def _training(
         self, chosen: NameList | pca.Training | None, *, for_components: bool
     ) -> NDArray[np.integer]:
-        if chosen is not None:
-            rows = pca._training_rows(self.cohort, chosen, self.monitor)
-            self._record("train", chosen.file if isinstance(chosen, NameList) else None, len(rows))
-            return rows
+        if chosen is None:
+            rows = self._without_relatives(np.arange(self.cohort.shape[0]), given=False)
+            return self._without_inbred_duplicates(rows, given=False) if for_components else rows
+        given = pca._training_rows(self.cohort, chosen, self.monitor)
+        self._record("train", chosen.file if isinstance(chosen, NameList) else None, len(given))
+        if not for_components:
+            return given
+        rows = self._without_inbred_duplicates(self._without_relatives(given, given=True), given=True)
+        if len(left_out := np.setdiff1d(given, rows)):
+            self.monitor.note(
+                f"Samples of --train that did not train ({len(left_out):,}): {self._named(left_out)}. They "
+                "have close relatives there, whose kinship would pass for ancestry. With --pcs FILE, all of "
+                "--train do."
+            )
+        return rows
+
+    def _without_relatives(self, among: NDArray[np.integer], *, given: bool) -> NDArray[np.integer]:
         # With few markers the cutoff is raised, so that nearly all strangers still train.
-        cutoff = min(max(THIRD_DEGREE, round(SCATTERS / math.sqrt(self.cohort.shape[1]), 4)), FIRST_DEGREE)
+        # A given set is overruled only from twice that, since chance and admixture both mislead KING.
+        cutoff = max(THIRD_DEGREE, round(SCATTERS / math.sqrt(self.cohort.shape[1]), 4))
+        cutoff = min(2 * cutoff if given else cutoff, FIRST_DEGREE)
         pairs = self._run([], self.computing, reducer="kinship", minimum=cutoff)
-        rows = np.array(unrelated_rows(pairs, cutoff), np.int64)
-        self._record("king", pairs.outline.job, self.cohort.shape[0])
-        self._record("unrelated", cutoff, len(rows))
-        return self._without_inbred_duplicates(rows) if for_components else rows
+        poor = [] if given else [each.row for each in pairs.poorly_called(cutoff)]
+        if poor and len(among := np.setdiff1d(among, poor)) < 2:
+            raise Refused(
+                "bad-input",
+                f"KING cannot choose a training set, since {len(poor):,} samples have too few calls to "
+                "show their relatives; name unrelated ones with --train, or drop markers with --geno",
+            )
+        rows = np.array(training_rows(pairs, cutoff, among), np.int64)
+        if len(rows) < len(among) or not given:
+            self._record("king", pairs.outline.job, self.cohort.shape[0])
+            self._record("unrelated", cutoff, len(rows))
+        return rows
 
     @property
     def _of_steps(self) -> Computing:

@@ -76,7 +76,7 @@ def _fit_span(design: Vectors, width: int, span: slice, coefficients: Vectors) -
         products[term] = products[term] + ridges[term - 1] if term else np.maximum(products[0], 1)
     _solve(triangle, predictors)
     # Least squares over the calls and the predictions. For a predictor, that comes down to a factor.
-    for term, (predictor, ridge) in enumerate(zip(predictors, [0, *ridges], strict=True)):
+    for term, (predictor, ridge) in enumerate(zip(predictors, [0.0, *map(float, ridges)], strict=True)):
         coefficients[term] = predictor * (1 + ridge / count) + 0.0
     for term in range(size, len(design)):
         copies, products = yield from _equation(design[term], design[:size], width, span)

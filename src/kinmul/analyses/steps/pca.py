@@ -18,6 +18,7 @@ from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from kinmul.analyses.review import too_few_to_place
 from kinmul.analyses.steps import lanczos, pair_counts, standardised
 from kinmul.analyses.steps.interface import Analysis, Answer, Genotypes, MatrixStep, NoAnswer, Steps
 from kinmul.analyses.steps.standardised import Standardised
@@ -37,6 +38,7 @@ DOUBTFUL = 2.5e-5
 VERSION, _FIRST_ROUNDING = 2, 1e-6
 # With missing calls, version 2 rounded too coarsely for `FEW_CALLS`, and did not test `MOST_DISTORTION`.
 WITH_MISSING_CALLS = 3
+MARKING_FEW_CALLS = 4  # of `Pca`. Version 3 did not mark the samples that have too few calls
 # Each missing call adds a rounding error to a sample's sum, and the sum is divided by its call rate. So if
 # a sample has a lower rate than this, what rounding leaves is multiplied too.
 FEW_CALLS = 0.05
@@ -109,8 +111,8 @@ class Pca(Analysis, frozen=True, tag="pca"):
     """Its answer has one more column than components, and that comes first.
 
     The summary is the number of training samples with the eigenvalues, and the passes with the residuals.
-    A sample has 1 if it trained and else 0, with its components. A marker has its folded frequency and its
-    loadings.
+    A sample has 1 if it trained and else 0, with its components. If it has too few calls, it has its call
+    rate instead, which is negative unless it trained. A marker has its folded frequency and its loadings.
     """
 
     components: int = COMPONENTS
@@ -140,7 +142,7 @@ class Pca(Analysis, frozen=True, tag="pca"):
         return 1 + self.components
 
     def as_planned(self, *, has_missing: bool) -> Self:
-        return replace(self, version=WITH_MISSING_CALLS) if has_missing else self
+        return replace(self, version=MARKING_FEW_CALLS) if has_missing else self
 
     @property
     def protocol(self) -> int:
@@ -198,7 +200,9 @@ class Pca(Analysis, frozen=True, tag="pca"):
             )
         scores[:, trains] = found.vectors
         summary = np.array([[count, *values], [passes, *found.residuals]], np.float32)
-        return Answer(summary, _with_first(trains, scores), _with_first(frequencies, found.loadings))
+        few = too_few_to_place(np.rint(rates * genotypes.markers), genotypes.markers) & (rates > 0)
+        marks = np.where(few & (self.version >= MARKING_FEW_CALLS), np.where(trains, rates, -rates), trains)
+        return Answer(summary, _with_first(marks, scores), _with_first(frequencies, found.loadings))
 
     def _find(self, matrix: "_Relationships", trains: NDArray[np.bool_], rates: Matrix) -> Steps["_Found"]:
         pairs = yield from self._search(int(trains.sum())).run(matrix.times)

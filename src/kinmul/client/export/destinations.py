@@ -1,5 +1,6 @@
 """Where results may be saved, and giving a result's files their names only once all are whole."""
 
+import errno
 import gzip
 import io
 import json
@@ -122,7 +123,7 @@ def together(*paths: Path, finish: Callable[[], None] = lambda: None) -> Iterato
     last, so whatever interrupts this, a main file never lies beside another result's IDs or provenance.
     Commands that share the last file take turns at that, and `finish` is called when the turn begins.
     """
-    with ExitStack() as stack:
+    with _naming_a_full_disk(paths[0]), ExitStack() as stack:
         drafts = []
         for path in paths:
             folder = tempfile.TemporaryDirectory(prefix=f"{path.name}.partial-", dir=path.parent)
@@ -139,6 +140,20 @@ def together(*paths: Path, finish: Callable[[], None] = lambda: None) -> Iterato
             for draft, path in reversed(list(zip(drafts, paths, strict=True))):
                 draft.replace(path)
                 disks.sync(path.parent)
+
+
+@contextmanager
+def _naming_a_full_disk(path: Path) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if error.errno not in (errno.ENOSPC, errno.EDQUOT, errno.EFBIG):
+            raise
+        raise Refused(
+            "no-room",
+            f"{path} was not saved, for lack of room in {path.parent.absolute()} ({error.strerror}); the "
+            "service still has the result, so make room or choose another folder, and save or fetch it again",
+        ) from error
 
 
 @contextmanager

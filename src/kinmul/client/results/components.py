@@ -67,6 +67,11 @@ class Scores(StoredResult):
         eigenvec.save(paths, self._ids(), self.scores, {"provenance": self.provenance})
         return paths
 
+    def _warn_of_few_calls(self, rates: Floats) -> None:
+        calls = np.rint(rates.astype(float) * self.outline.markers).astype(np.int64)
+        if caution := describe_few_calls(self.ids[0], calls, self.outline.markers):
+            warnings.warn(caution, stacklevel=3)
+
     def _ids(self) -> dict[str, list[str]]:
         ids = self.identities(columns=[])[0]
         return {"FID": ids.get("FID1") or ["0"] * self.shape[0], "IID": ids["IID1"]}
@@ -90,9 +95,7 @@ class Projections(Scores):
 
     def save(self, prefix: str | os.PathLike[str]) -> list[Path]:
         """Writes PREFIX.eigenvec, and its provenance to PREFIX.eigenvec.json. Returns the paths."""
-        calls = np.rint(self.call_rates.astype(float) * self.outline.markers).astype(np.int64)
-        if caution := describe_few_calls(self.ids[0], calls, self.outline.markers):
-            warnings.warn(caution, stacklevel=2)
+        self._warn_of_few_calls(self.call_rates)
         return super().save(prefix)
 
 
@@ -134,6 +137,8 @@ class Components(Scores):
     def save(self, prefix: str | os.PathLike[str]) -> list[Path]:
         """Writes PREFIX.eigenvec, .eigenval, .loadings and .eigenvec.json. Returns the paths."""
         paths = eigenvec.files(Path(prefix), with_loadings=True)
+        marks, has_calls = np.abs(self._answer.by_sample[:, 0]), ~np.isnan(self.scores[:, 0])
+        self._warn_of_few_calls(np.where(marks > 0, marks, has_calls))
         notes = {
             "training_samples": int(self.trained.sum()),
             "passes": self.passes,

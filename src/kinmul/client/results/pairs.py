@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from kinmul.analyses import kinship, unrelated
 from kinmul.analyses.kinship import CALLS, THIRD_DEGREE, coefficients, degrees
 from kinmul.analyses.pc_relate import PAIRS_OF
-from kinmul.analyses.review import Review, Reviewer
+from kinmul.analyses.review import Review, Reviewer, some_of
 from kinmul.client import facts
 from kinmul.client.export import kin0
 from kinmul.client.tiles.manifests import stored_tiles
@@ -226,10 +226,11 @@ def unrelated_rows(
     note: Callable[[str], None] = warnings.warn,
 ) -> list[int]:
     """As `Pairs.unrelated`, without its warning of poorly called samples."""
-    related, duplicates, called = [], [], dict[int, int]()
+    related, duplicates, called, supported = [], [], dict[int, int](), set[int]()
     for tile, calls in pairs._parts():
         _refuse_unlisted_calls(pairs, tile)
-        above = tile[(coefficients(tile) > threshold) | kinship.are_identical_lines(tile)]
+        above = _above(tile, threshold)
+        supported.update(chain.from_iterable(_supported(pairs, above)))
         related.append(above[["row", "column"]])
         same = (np.array(degrees(above), object) == "duplicate") | kinship.are_identical_lines(above)
         duplicates += related[-1][same].tolist()
@@ -239,7 +240,31 @@ def unrelated_rows(
     duplicates = [pair for pair in duplicates if len(preferred.intersection(pair)) != 1]
     exchanges = unrelated.better_first(duplicates, {row: called[row] for row in called.keys() - poor})
     edges = chain.from_iterable(some.tolist() for some in related)
-    return unrelated.choose(pairs.shape[0], edges, poor, preferred, exchanges)
+    kept = unrelated.choose(pairs.shape[0], edges, poor, preferred, exchanges)
+    if len(by_chance := np.delete(np.arange(pairs.shape[0]), [*kept, *poor, *supported])):
+        named = some_of([pairs.ids[0].iid(row) for row in by_chance[:NAMED].tolist()])
+        note(
+            "Samples that the unrelated set leaves out only for pairs that share too few markers, and may be "
+            f"chance ({len(by_chance):,}): {named}. A higher threshold keeps more."
+        )
+    return kept
+
+
+def training_rows(pairs: Pairs, threshold: float, among: NDArray[np.integer]) -> list[int]:
+    """An unrelated set among these rows. Pairs that may be chance do not count: they could cost a whole
+    platform its place, and with it the markers or the ancestry that only it has.
+    """
+    without = set(np.delete(np.arange(pairs.shape[0]), among).tolist())
+    edges = chain.from_iterable(_supported(pairs, _above(tile, threshold)) for tile in pairs)
+    return unrelated.choose(pairs.shape[0], edges, without)
+
+
+def _above(tile: NDArray[np.void], threshold: float) -> NDArray[np.void]:
+    return np.compress((coefficients(tile) > threshold) | kinship.are_identical_lines(tile), tile)
+
+
+def _supported(pairs: Described, tile: NDArray[np.void]) -> list[tuple[int, int]]:
+    return list(tile[~kinship.may_be_chance(tile, pairs.outline.markers)][["row", "column"]].tolist())
 
 
 def read_preferred(prefer: Names | None, *, unrelated: bool, new: bool = False) -> NameList | None:

@@ -1,14 +1,16 @@
 """Fetches a result's manifest, or as little of it as a read needs, and checks it."""
 
 import math
-from typing import cast
+from typing import Any, cast
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.analyses.pc_relate import PAIRS_OF
 from kinmul.client.records import Provenance
 from kinmul.client.transport.service import FAULTY_COORDINATOR, ServiceConnection
+from kinmul.data import chunks
 from kinmul.errors import Corrupt
 from kinmul.protocol import label_digests, models
 
@@ -85,7 +87,19 @@ def _fault_of_outline(manifest: models.Manifest) -> str | None:
         return "does not have its cohorts in the order of its table"
     bands = tuple(-(-size // step) for size, step in zip(manifest.shape, manifest.chunk_shape, strict=True))
     symmetric = cast(dict[str, bool], plan).get("symmetric", False)
-    return None if (manifest.grid, manifest.symmetric) == (bands, symmetric) else LACKS_TILES
+    if (manifest.grid, manifest.symmetric) != (bands, symmetric):
+        return LACKS_TILES
+    return _fault_of_plan(manifest)
+
+
+def _fault_of_plan(manifest: models.Manifest) -> str | None:
+    """The plan says what the tiles mean: the method, the minimum, the training set and the new samples."""
+    plan = dict(cast(dict[str, Any], manifest.provenance["plan"]))
+    if plan.pop("digest", None) != chunks.digest(msgspec.json.encode(plan)):
+        return "has a plan that fails its hash"
+    if (manifest.reducer, manifest.minimum) != (plan["reducer"]["kind"], plan["reducer"]["minimum"]):
+        return "has another method or minimum than its plan"
+    return None
 
 
 def _fault_of_ids(manifest: models.Manifest) -> str | None:

@@ -1,7 +1,6 @@
 """Fits PC-Relate's model again from the researcher's own files.
 
-The components and the training set come from the result's .pcs file, since they are choices and not results.
-Only their IDs and their numbers are compared, with the input and with the provenance.
+The components and the training set come from the result's .pcs file. `model_choices.py` rechecks them.
 """
 
 from collections.abc import Callable
@@ -24,7 +23,7 @@ _SUMS = 1 << 22  # of a thread at a time, where each marker needs a matrix of th
 class Model:
     def __init__(self, source: Source, path: Path, provenance: dict[str, Any]) -> None:
         self._path, self._bounds = path, [0.0]
-        self._source, self._designs = source, _read(path, source)
+        self._source, self._designs = source, read(path, source)
         _require_as_recorded(path, self._designs, provenance)
         trained = self._designs[:, :1].copy()
         self._designs[:, 0] = 1
@@ -45,10 +44,7 @@ class Model:
 
     def caveat(self) -> str:
         """What the comparison with its `kinships` cannot show."""
-        return (
-            f"The components and the training set were taken on trust from {self._path.name}. With those, "
-            f"rounding would have excused an error of up to {max(self._bounds):.1g} in a kinship."
-        )
+        return f"Rounding would have excused an error of up to {max(self._bounds):.1g} in a kinship."
 
 
 def fit(source: Source, weights: Floats) -> Floats:
@@ -81,7 +77,7 @@ def rounded_up(difference: float) -> float:
     return float(f"1e{np.ceil(np.log10(max(difference, 1e-7))):.0f}")
 
 
-def _read(path: Path, source: Source) -> Floats:
+def read(path: Path, source: Source) -> Floats:
     if not path.is_file():
         raise Refused("bad-input", f"{path}, which has PC-Relate's components, is absent; fetch it again")
     try:

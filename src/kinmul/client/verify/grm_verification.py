@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from kinmul.client.export.grm_notes import method_in
 from kinmul.client.transport.transfer import Progress, in_parallel
-from kinmul.client.verify import ancestry, recheck_grm
+from kinmul.client.verify import ancestry, model_choices, recheck_grm
 from kinmul.client.verify.sampling import Numbers, Sample, only
 from kinmul.data.cohorts.source import Source
 from kinmul.errors import Corrupt, Refused
@@ -101,10 +101,11 @@ def compare(
         return float(np.nan_to_num(np.abs(saved.entries - 2 * kinships))[saved.listed].max(initial=0))
 
     if notes and method_in(notes) == "pc-relate":
-        model = ancestry.Model(source, _beside(path, ".pcs"), notes["provenance"])
+        model = ancestry.Model(source, used := _beside(path, ".pcs"), notes["provenance"])
         model.restrict(chosen)
         worst = max(in_parallel(partial(check_adjusted, model), blocks, progress))
-        return ancestry.rounded_up(worst), (model.caveat(),)
+        trusted = model_choices.compare(used, source, notes["provenance"], sampled=bool(sample.taken))
+        return ancestry.rounded_up(worst), (*trusted, model.caveat())
     parts = in_parallel(
         lambda span: recheck_grm.totals(source.packed(*span), source.markers), list(source.spans())
     )

@@ -28,7 +28,7 @@ def compare(path: Path, notes: dict[str, Any], a: Source, b: Source) -> tuple[st
             is_new = {
                 (cohort, row, called): row >= first
                 for cohort, source, first in sides
-                for row, called in _poorly_called(source, reducer["minimum"])
+                for row, called in poorly_called(source, reducer["minimum"])
             }
             # A list of new pairs names an earlier sample only if it passes for a new one's duplicate.
             listed = {(each["cohort"], each["row"], each["calls"]) for each in notes["poorly_called"]}
@@ -44,7 +44,7 @@ def compare(path: Path, notes: dict[str, Any], a: Source, b: Source) -> tuple[st
     return (f"The samples that the review names in {sidecar(path).name} were not checked.",)
 
 
-def _poorly_called(source: Source, minimum: float | None) -> list[tuple[int, int]]:
+def poorly_called(source: Source, minimum: float | None) -> list[tuple[int, int]]:
     """Their rows and numbers of calls, as docs/kinship.md defines them."""
 
     def count(span: tuple[int, int]) -> NDArray[np.int64]:

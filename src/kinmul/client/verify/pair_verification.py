@@ -50,6 +50,11 @@ def count_degrees(path: Path) -> Counter[str]:
         return Counter(line.rstrip("\n").rpartition("\t")[2] for line in islice(file, 1, None))
 
 
+def read_pairs(path: Path, source: Source) -> NDArray[np.void]:
+    """The lines of a .kin0 file within one cohort."""
+    return _read(path, source, source, _LINE)
+
+
 def verify_pairs(
     path: Path,
     a: Source,
@@ -272,7 +277,7 @@ def _read(path: Path, a: Source, b: Source, line: np.dtype[np.void]) -> NDArray[
                 raise Refused(
                     "bad-input", f"{path} is not a .kin0 file: it lacks {', '.join(sorted(lacking))}"
                 )
-            numbers = _row_numbers(a, "FID1" in headings), _row_numbers(b, "FID2" in headings)
+            numbers = row_numbers(a, "FID1" in headings), row_numbers(b, "FID2" in headings)
             parts = [np.empty(0, line)]
             while some := [text.rstrip("\n").split("\t") for text in islice(file, _LINES)]:
                 parts.append(_parse(dict(zip(headings, zip(*some, strict=True), strict=True)), numbers, line))
@@ -302,7 +307,7 @@ def _parse(
     return lines
 
 
-def _row_numbers(source: Source, with_families: bool) -> dict[tuple[str, ...], int]:
+def row_numbers(source: Source, with_families: bool) -> dict[tuple[str, ...], int]:
     families = source.labels.families or ["0"] * source.samples
     ids = zip(*[families] * with_families, _sample_ids(source), strict=True)
     numbers = {sample: row for row, sample in enumerate(ids)}

@@ -4,6 +4,7 @@ import base64
 import contextlib
 import itertools
 import json
+import math
 import tempfile
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
@@ -30,7 +31,7 @@ _ROUNDING = 1e-6  # of a unit vector. Version 1 declared so much of the first ei
 _PAIRS_COUNTED = 5_000  # training samples, up to which later versions always count each pair's markers
 _FEW_CALLS = 0.05  # a call rate. Dividing by less magnifies the rounding of float32 too much
 _BAND = 4096  # samples
-_SWEEPS = 5 + 2 * recheck_pca.SEARCH_PASSES
+_OTHER_SWEEPS = 7  # at most, beside those of the search for an omitted component
 
 
 @dataclass(frozen=True)
@@ -98,47 +99,83 @@ def compare(path: Path, saved: Saved, source: Source, progress: Progress | None)
     require(_near(scores[~trains], projected[~trains]), "a sample's projection is wrong")
     if saved.values is None:
         return
-    called, copies = sum(
-        cohort.each(lambda rows, codes: recheck_pca.totals(codes[trains[rows]])), np.zeros((2, 1))
-    )
-    require(
-        np.allclose(saved.frequencies, copies / np.maximum(2 * called, 1), 1e-6, 0), "a frequency is wrong"
-    )
-    correction = _correction(saved, cohort, source, calls)
-
-    def by_marker(vectors: Floats) -> Floats:
-        spread = np.zeros((source.samples, vectors.shape[1]))
-        spread[trains] = vectors * source.markers * per_call[trains]
-        return cohort.transposed_times(spread)
-
-    def related(vectors: Floats) -> Floats:
-        return np.asarray((cohort.times(by_marker(vectors)) * per_call)[trains] + correction(vectors))
-
+    require(np.allclose(saved.frequencies, cohort.frequencies_among(trains), 1e-6, 0), "a frequency is wrong")
+    is_counted = saved.version != 1 and (saved.kept_matrix or saved.trains.sum() <= _PAIRS_COUNTED)
+    matrix = _Relationships(cohort, trains, calls, is_counted=bool(is_counted))
     vectors, values = scores[trains], saved.values
     require(np.allclose(vectors.T @ vectors, np.eye(len(values)), 0, TOLERANCE), "they are not orthonormal")
     require((np.diff(values) <= 0).all() and values[-1] > 0, "the eigenvalues are not in order")
-    require(_near(saved.loadings, by_marker(vectors) / values), "a loading or an eigenvalue is wrong")
-    images = projected[trains] + correction(vectors) / values
+    require(_near(saved.loadings, matrix.by_marker(vectors) / values), "a loading or an eigenvalue is wrong")
+    images = projected[trains] + matrix.correction(vectors) / values
     if _has_few_calls(calls[trains], source):  # which would magnify the rounding of the saved loadings
-        images = related(vectors) / values
+        images = matrix.times(vectors) / values
     rounding = _ROUNDING * values[0] / values if saved.version == 1 else _ROUNDING
     require(_near(images, vectors, rounding), "a component is no eigenvector")
-    beside = recheck_pca.largest_beside(vectors, related)
-    require(
-        beside <= values[-1] * (1 + TOLERANCE), f"a component with an eigenvalue of {beside:.4g} is left out"
-    )
+    omitted = matrix.omitted(vectors, values[-1])
+    require(not omitted, f"a component with an eigenvalue of at least {omitted:.6g} is left out")
+
+
+def spans_components(source: Source, designs: Floats, trains: NDArray[np.bool_]) -> bool:
+    """Whether a column of ones and k others span the ones and the first k principal components.
+
+    Samples that did not train must be projected. Of over 5,000 that did, they may be those of --approx.
+    """
+    unweighted = _Cohort(source, np.zeros(source.markers), None)
+    calls = np.concatenate(list(unweighted.each(lambda _, codes: recheck_pca.calls(codes))))
+    cohort = _Cohort(source, unweighted.frequencies_among(trains), None)
+    ways = [False, True] if trains.sum() > _PAIRS_COUNTED else [True]
+    trains, others = trains & (calls > 0), ~trains & (calls > 0)
+    basis = designs @ np.linalg.pinv(np.linalg.qr(designs[trains], "r"))
+    for is_counted in ways:
+        matrix = _Relationships(cohort, trains, calls, is_counted=is_counted)
+        values, mixtures = np.linalg.eigh(basis[trains].T @ (images := matrix.times(basis[trains])))
+        values, scores, images = values[1:], basis @ mixtures[:, 1:], images @ mixtures[:, 1:]
+        projected = cohort.times(matrix.by_marker(scores[trains]) / values)[others] / calls[others, None]
+        if (
+            _near(images / values, scores[trains], TOLERANCE)  # mixing close components adds their residuals
+            and _near(scores[others], projected, TOLERANCE)
+            and not matrix.omitted(scores[trains], values[0])
+        ):
+            return True
+    return False
+
+
+class _Relationships:
+    """The training samples' relationship matrix. If it `is_counted`, so are each pair's markers."""
+
+    def __init__(
+        self, cohort: "_Cohort", trains: NDArray[np.bool_], calls: NDArray[np.int64], *, is_counted: bool
+    ) -> None:
+        self._cohort, self._trains, self._calls = cohort, trains, calls[trains, None]
+        self.correction = _correction(cohort, trains, calls, is_counted=is_counted)
+
+    def by_marker(self, vectors: Floats) -> Floats:
+        spread = np.zeros((len(self._trains), vectors.shape[1]))
+        spread[self._trains] = vectors * self._cohort.source.markers / self._calls
+        return self._cohort.transposed_times(spread)
+
+    def times(self, vectors: Floats) -> Floats:
+        products = self._cohort.times(self.by_marker(vectors))[self._trains]
+        return np.asarray(products / self._calls + self.correction(vectors))
+
+    def omitted(self, vectors: Floats, last: float) -> float:
+        """An eigenvalue over the `last` that these eigenvectors leave out, or else 0."""
+        limit, found = last * (1 + TOLERANCE), []
+        for largest, passes in recheck_pca.largest_beside(vectors, self.times, limit):
+            self._cohort.expected_sweeps = _OTHER_SWEEPS + 2 * math.ceil(passes)
+            found.append(largest)
+        return found[-1] if found[-1] >= limit else 0
 
 
 def _correction(
-    saved: Saved, cohort: "_Cohort", source: Source, calls: NDArray[np.int64]
+    cohort: "_Cohort", trains: NDArray[np.bool_], calls: NDArray[np.int64], *, is_counted: bool
 ) -> Callable[[Floats], Floats]:
     """The product with what the training samples' matrix has beyond Z·Zᵀ over the markers and call rates."""
-    trains = saved.trains & (calls > 0)
-    is_counted = saved.version != 1 and (saved.kept_matrix or saved.trains.sum() <= _PAIRS_COUNTED)
+    source = cohort.source
     if is_counted and (calls[trains] < source.markers).any():
         packed = np.concatenate([source.packed(*span)[trains[slice(*span)]] for span in source.spans()])
         precision = np.dtype("f8" if _has_few_calls(calls[trains], source) else "f4")
-        return _by_pairs(packed, saved.frequencies, precision)
+        return _by_pairs(packed, cohort.frequencies, precision)
     squares = np.concatenate(list(cohort.each(lambda _, codes: np.square(cohort.z(codes)).sum(axis=1))))
     return partial(
         np.multiply, (squares[trains] / calls[trains] * (1 - source.markers / calls[trains]))[:, None]
@@ -185,21 +222,27 @@ def _near(found: Floats, expected: Floats, rounding: Floats | float = _ROUNDING)
 
 class _Cohort:
     def __init__(self, source: Source, frequencies: Floats, progress: Progress | None) -> None:
-        self._source, self._frequencies, self._progress, self._sweeps = source, frequencies, progress, 0
+        self.source, self.frequencies, self._progress, self._sweeps = source, frequencies, progress, 0
+        self.expected_sweeps = 10 * _OTHER_SWEEPS
 
     def z(self, codes: NDArray[np.uint8]) -> Floats:
-        return recheck_pca.standardised(codes, self._frequencies)
+        return recheck_pca.standardised(codes, self.frequencies)
 
     def each(self, work: Callable[[slice, NDArray[np.uint8]], T]) -> Iterator[T]:
         """One sweep over the chunks."""
-        source = self._source
+        source = self.source
         yield from in_parallel(
             lambda span: work(slice(*span), recheck_pca.codes_of(source.packed(*span), source.markers)),
             list(source.spans()),
         )
         self._sweeps += 1
         if self._progress:
-            self._progress(self._sweeps, _SWEEPS)
+            self._progress(self._sweeps, max(self._sweeps, self.expected_sweeps))
+
+    def frequencies_among(self, trains: NDArray[np.bool_]) -> Floats:
+        parts = self.each(lambda rows, codes: recheck_pca.totals(codes[trains[rows]]))
+        called, copies = sum(parts, np.zeros((2, 1)))
+        return np.asarray(copies / np.maximum(2 * called, 1))
 
     def times(self, by_marker: Floats) -> Floats:
         return np.concatenate(list(self.each(lambda _, codes: self.z(codes) @ by_marker)))

@@ -3,14 +3,15 @@
 It shares no code with the product or with the workers' check, and nothing here is rounded to integers.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
 
 Floats = NDArray[np.float64]
 
-SEARCH_PASSES, _SEARCH_WIDTH = 8, 32
+SEARCHES = 20  # for an omitted component. Each finds it at least half of the time
+_LEAST_SHORTFALL = 5e-5  # so that a search ends although it finds an eigenvalue just under its limit
 _NO_CALL, _SLAB = 3, 2048
 
 
@@ -56,15 +57,45 @@ def pairs_shortfall(bands: Sequence[NDArray[np.uint8]], frequencies: Floats) -> 
     return np.asarray(sums / np.maximum(shared, 1) - sums / np.outer(own[0], own[-1] / len(frequencies)))
 
 
-def largest_beside(known: Floats, multiply: Callable[[Floats], Floats]) -> float:
-    """A lower bound on the largest eigenvalue whose vector is at right angles to the known ones' columns.
+def largest_beside(
+    known: Floats, multiply: Callable[[Floats], Floats], limit: float
+) -> Iterator[tuple[float, float]]:
+    """Lower bounds on the largest eigenvalue whose vector is at right angles to the known ones' columns.
 
-    It comes from a few passes of a block Krylov search, so it is within a few percent of that eigenvalue.
+    It yields one for each pass, with the number of passes that it expects to need. If that eigenvalue exceeds
+    `limit`, so does the last bound, but for a chance of 2^-SEARCHES. For Kuczyński and Woźniakowski (1992)
+    show that k passes of Lanczos's method fall short by a share ε of the spectrum's width with a probability
+    under 1.648·√n·exp(−(2k − 1)·√ε). The width is measured from 0, or from the lowest value found below it.
     """
-    (size, count), images = known.shape, list[Floats]()
-    basis, block = known, np.random.default_rng().standard_normal((size, _SEARCH_WIDTH))
-    while len(images) < SEARCH_PASSES and basis.shape[1] < size:
-        block = np.linalg.qr(np.hstack([basis, block]))[0][:, basis.shape[1] :]
-        basis = np.hstack([basis, block])
-        images.append(block := multiply(block))
-    return float(np.linalg.eigvalsh(basis[:, count:].T @ np.hstack(images))[-1])
+    known = np.linalg.qr(known)[0]
+
+    def beside(vectors: Floats) -> tuple[Floats, Floats]:
+        for _ in range(2):
+            vectors = vectors - known @ (known.T @ vectors)
+        lengths = np.linalg.norm(vectors, axis=0)
+        return vectors / np.where(lengths > 0, lengths, 1), lengths
+
+    current, _ = beside(np.random.default_rng().standard_normal((len(known), SEARCHES)))
+    earlier, diagonal, below = np.zeros_like(current), [], [np.zeros(SEARCHES)]
+    while True:
+        images = multiply(current) - below[-1] * earlier
+        diagonal.append((images * current).sum(axis=0))
+        lowest, largest = _extremes(np.array(diagonal).T, np.array(below).T[:, 1:])
+        if largest >= limit:
+            yield largest, len(diagonal)
+            return
+        shortfall = max((limit - largest) / (limit - min(lowest, 0)), _LEAST_SHORTFALL)
+        needed = (np.log(2 * 1.648 * np.sqrt(len(known))) / np.sqrt(shortfall) + 1) / 2
+        yield largest, needed
+        if len(diagonal) >= needed:
+            return
+        earlier, (current, lengths) = current, beside(images - diagonal[-1] * current)
+        below.append(lengths)
+
+
+def _extremes(diagonals: Floats, below: Floats) -> tuple[float, float]:
+    """The least and the largest eigenvalue of any of these symmetric, tridiagonal matrices."""
+    at, matrices = np.arange(size := diagonals.shape[1]), np.zeros((len(diagonals), size, size))
+    matrices[:, at, at], matrices[:, at[1:], at[:-1]] = diagonals, below
+    values = np.linalg.eigvalsh(matrices)
+    return float(values.min()), float(values.max())

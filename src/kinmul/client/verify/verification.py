@@ -16,17 +16,28 @@ from numpy.typing import NDArray
 from kinmul.client import facts
 from kinmul.client.cohorts.cohort import Cohort
 from kinmul.client.cohorts.inputs import read_inputs
+from kinmul.client.export import pcs
 from kinmul.client.export.destinations import sidecar
 from kinmul.client.transport.transfer import Progress, in_parallel
-from kinmul.client.verify import ancestry, grm_verification, pair_notes, pca_verification, recheck, recount
+from kinmul.client.verify import (
+    ancestry,
+    grm_verification,
+    model_choices,
+    pair_notes,
+    pca_verification,
+    recheck,
+    recount,
+    unrelated_sets,
+)
 from kinmul.client.verify.pair_verification import listed_in, verify_adjusted, verify_entries, verify_pairs
 from kinmul.client.verify.sampling import Sample, Sampled, only
 from kinmul.data import chunks
-from kinmul.data.cohorts.batches import read_grown
+from kinmul.data.cohorts.batches import left_to_filter, read_grown
 from kinmul.data.cohorts.name_lists import read_lists
 from kinmul.data.cohorts.reading import Missing, Reading, ReadingOptions, with_options
 from kinmul.data.cohorts.source import Source
 from kinmul.data.cohorts.sources import Genotypes
+from kinmul.data.labels import Step
 from kinmul.errors import Corrupt, Refused
 
 BLOCK_ENTRIES = 1 << 22
@@ -76,6 +87,7 @@ def verify(
     sample: int | None = None,
     batches: Sequence[Genotypes] = (),
     onto: str | os.PathLike[str] | None = None,
+    unrelated: str | os.PathLike[str] | None = None,
     missing: Missing | None = None,
     align: bool = False,
     autosomes: bool = False,
@@ -103,6 +115,7 @@ def verify(
             as many others. The inputs are still read whole. Printing `.sampled` says what that proves.
         batches: What was appended to A, in that order.
         onto: For a projection, the prefix of the components that it was made on.
+        unrelated: For a .kin0 file, the list of unrelated samples that was written with it.
         all_chromosomes: For kinship or a matrix, counts X, Y and MT too, which are otherwise left out.
     """
     reading = Reading(missing=missing or Reading.missing, align=align, autosomes=autosomes, **options)
@@ -110,7 +123,10 @@ def verify(
     if isinstance(batches, str | os.PathLike) or hasattr(batches, "shape"):
         raise Refused("bad-input", "batches is a list, with a path or an array for each batch")
     if batches:
-        a = read_grown(a, batches, reading := read_lists(reading))
+        a = read_grown(a, batches, reading := read_lists(reading), steps := _steps_of_a(Path(path)))
+        reading = left_to_filter(reading, steps)
+    if unrelated and (b is not None or listed_in(Path(path)) != "kinship"):
+        raise Refused("bad-input", "--unrelated goes with a .kin0 file of the pairs within one cohort")
     if Path(path).suffix == ".eigenvec":
         if sample:
             raise Refused("bad-input", "components can only be checked as a whole; leave out --sample")
@@ -127,11 +143,25 @@ def verify(
         return _verify_list(Path(path), *_own_files(a, b, reading), min, part, progress, verify_entries)
     if listed == "kinship":
         sides = _own_files(a, b, replace(reading, autosomes_if_known=not all_chromosomes))
-        return _verify_list(Path(path), *sides, min, part, progress, verify_pairs)
+        return _verify_list(Path(path), *sides, min, part, progress, verify_pairs, unrelated)
     saved = _open(Path(path))
     if sample:
         return _verify_some(Path(path), saved, *_own_files(a, b, reading), part, progress)
     return _verify(Path(path), saved, *_own_files(a, b, reading), progress)
+
+
+def _steps_of_a(path: Path) -> list[Step]:
+    """How the result's provenance says that its first cohort was made. Empty if it has none."""
+    try:
+        if path.is_dir():
+            notes = _open(path).attributes
+        elif path.name.endswith(grm_verification.ENDINGS):
+            notes = grm_verification.notes_of(path)
+        else:
+            notes = json.loads(sidecar(path).read_text()) if sidecar(path).exists() else {}
+        return [Step(**each) for each in notes["provenance"]["inputs"][0]["steps"]] if notes else []
+    except (ValueError, LookupError, TypeError) as error:
+        raise Corrupt(f"the provenance of {path} is damaged ({error!r})") from None
 
 
 def _own_files(a: Genotypes, b: Genotypes | None, reading: Reading) -> tuple[Source, Source]:
@@ -149,6 +179,7 @@ def _verify_list(
     sample: Sample,
     progress: Progress | None,
     verify_lines: Callable[[Path, Source, Source, float | None, Sample, Progress | None], int],
+    unrelated: str | os.PathLike[str] | None = None,
 ) -> Verified:
     if a.markers != b.markers:
         raise Refused("bad-input", f"the inputs have {a.markers:,} and {b.markers:,} markers; pass --align")
@@ -166,17 +197,22 @@ def _verify_list(
     shape, digests, tolerance = (a.samples, b.samples), (a_digest, b_digest), None
     limits = [] if minimum is None else [f"only values of at least {minimum:.10g}"]
     if compared and any(new_from := provenance["plan"]["reducer"].get("new_from", ())):
+        if unrelated:
+            raise Refused("bad-input", f"{path} has only the new pairs, and an unrelated set needs all")
         verify_lines = partial(verify_pairs, new_from=new_from)
         limits.insert(0, facts.new_pairs(new_from, shape, within=a is b))
     caveats: tuple[str, ...] = ()
     if compared and "model" in provenance:
-        model = ancestry.Model(a, path.with_name(f"{path.name}.pcs"), provenance)
+        model = ancestry.Model(a, pcs.beside(path), provenance)
         pairs, tolerance = verify_adjusted(path, a, model, minimum, sample, progress)
-        caveats = (model.caveat(),)
+        trusted = model_choices.compare(pcs.beside(path), a, provenance, sampled=bool(sample.taken))
+        caveats = *trusted, model.caveat()
     else:
         pairs = verify_lines(path, a, b, minimum, sample, progress)
     if compared and verify_lines is not verify_entries:
         caveats += pair_notes.compare(path, notes, a, b)
+    if unrelated:
+        unrelated_sets.compare_list(Path(unrelated), path, a, minimum)
     scope = ", and ".join(limits) or None
     return Verified(shape, digests, compared, None, pairs, tolerance, sample.taken, scope, caveats)
 

@@ -3,6 +3,7 @@
 import { count, failure, html, legend, note, svg, ticks } from "./dom.js";
 import { allIds, idsOf } from "./ids.js";
 import { sampleName } from "./pairs.js";
+import { describeFewCalls } from "./review.js";
 import { allTiles, eachTile } from "./tiles.js";
 
 const [WIDTH, HEIGHT, LEFT, RIGHT, TOP, BOTTOM] = [520, 400, 56, 10, 8, 38];
@@ -23,10 +24,10 @@ export async function readComponents(manifest, options) {
   return found;
 }
 
-// A row begins with whether its sample trained, or in a projection with its call rate.
+// A row begins with a number that is positive if its sample trained. In a projection, or with few calls, its size is the call rate.
 function kindOf({ reducer }, { rows, width }, sample) {
   if (Number.isNaN(rows[sample * width + 1])) return "uncalled";
-  return reducer !== "projection" && rows[sample * width] ? "trained" : "projected";
+  return reducer !== "projection" && rows[sample * width] > 0 ? "trained" : "projected";
 }
 
 function axis({ samples, width, rows }, component, from, to) {
@@ -82,12 +83,15 @@ function figure(manifest, found) {
   draw();
   const { trained, projected, uncalled } = Object.groupBy(Array(samples).keys(), (sample) => kindOf(manifest, found, sample));
   const kinds = Object.entries({ trained: trained?.length, projected: projected?.length }).filter(([, many]) => many);
+  const rate = (_, sample) => (kindOf(manifest, found, sample) === "uncalled" ? 0 : Math.abs(found.rows[sample * width]) || 1);
+  const caution = describeFewCalls(manifest, Array.from({ length: samples }, rate));
   const largest = residuals && Math.max(...residuals.subarray(1)).toExponential(1);
   return [
     html("p", {}, up, " against ", across),
     picture,
     legend(kinds.map(([kind, many]) => [kind, `${count(many)} ${kind}`])),
     uncalled ? note(`Samples without any call, which are not shown: ${count(uncalled.length)}.`) : "",
+    caution ? html("p", { id: "review" }, caution) : "",
     residuals ? note(`They converged in ${residuals[0]} passes, and the largest relative residual is ${largest}.`) : "",
   ];
 }

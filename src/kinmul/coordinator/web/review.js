@@ -4,7 +4,7 @@ import { count } from "./dom.js";
 import { allIds, idsOf } from "./ids.js";
 import { relatedness } from "./kinship.js";
 
-const [LISTED, NAMED, MANY, TIMES_USUAL, SCATTERS] = [10_000, 10, 20, 10, 4];
+const [LISTED, NAMED, MANY, TIMES_USUAL, SCATTERS, CALLS_TO_PROJECT] = [10_000, 10, 20, 10, 4, 1000];
 const DEGREES = ["duplicate", "parent-child", "siblings", "second", "third", "unrelated", "unknown"];
 
 const someOf = (names) => names.slice(0, NAMED).join(", ") + (names.length > NAMED ? ", …" : "");
@@ -107,4 +107,16 @@ export async function describeChance(manifest, entries, markers) {
         `Most belong to ${someOf(mostFirst(ends).map(([row, number]) => `${iid(row)} (${count(number)})`))}. ` +
         "Keep the markers that nearly all samples have, with --geno.",
   ].filter(Boolean);
+}
+
+// Of components, with each sample's call rate.
+export function describeFewCalls(manifest, rates) {
+  const calls = rates.map((rate) => Math.round(rate * manifest.markers));
+  const rows = [...calls.keys()].filter((row) => 2 * calls[row] <= manifest.markers && calls[row] < CALLS_TO_PROJECT);
+  const named = someOf(rows.slice(0, NAMED + 1).map((row) => `${idsOf(manifest, "row", row).iid} (${count(calls[row])} calls)`));
+  return (
+    named &&
+    `Samples whose components are nan or largely chance, for lack of calls (${count(rows.length)}): ${named}. ` +
+      "Leave them out with --mind or --remove."
+  );
 }

@@ -1,9 +1,9 @@
 """Gives a batch of new samples the markers of the cohort that it is to join, and joins their rows."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import replace
 from functools import cache
-from itertools import accumulate
+from itertools import accumulate, takewhile
 from typing import Any
 
 import numpy as np
@@ -18,6 +18,16 @@ from kinmul.data.labels import APPEND, SourceLabels, Step, pedigree_of
 from kinmul.data.packing import MISSING, ZEROS, pack
 from kinmul.data.tallies import Weights
 from kinmul.errors import Refused
+
+# The filters that do something else to a part than to the whole cohort, each with the count of what it drops.
+_DROPS = {
+    "keep": "samples_not_kept",
+    "remove": "samples_removed",
+    "mind": "samples_often_missing",
+    "geno": "dropped_often_missing",
+    "hwe": "dropped_out_of_equilibrium",
+    "maf": "dropped_rare",
+}
 
 
 def fit(cohort: View, batch: Source, reading: Reading) -> Source:
@@ -67,13 +77,25 @@ def stacked(parts: Sequence[Source]) -> Source:
     return replace(parts[0], samples=end, read=read, missing="pairwise", labels=SourceLabels())
 
 
-def read_grown(first: Genotypes, batches: Sequence[Genotypes], reading: Reading) -> Source:
-    """What uploading and appending these has made. Its samples and calls are yet to be filtered."""
-    each = replace(reading.by_calls(), keep=None, remove=None)
-    old = read_source(first, replace(each, align=False))
+def read_grown(
+    first: Genotypes, batches: Sequence[Genotypes], reading: Reading, recorded: Sequence[Step] = ()
+) -> Source:
+    """What uploading and appending these has made. Its samples and calls are yet to be filtered.
+
+    But a part gets those filters that the cohort's `recorded` steps show it to have had by itself.
+    """
+    own = _own_filters(recorded) + [set()] * (1 + len(batches))
+    of_first, *of_batches = (_without(reading, _DROPS.keys() - each) for each in own)
+    old = read_source(first, replace(of_first, align=False))
     described: dict[str, Any] = {name: getattr(old, name) for name in ("name", "labels", "report", "steps")}
     cohort = View.of(_AllSamples(old), np.arange(old.samples), **described)
-    parts = [old, *(fit(cohort, read_source(batch, each), each) for batch in batches)]
+    parts = [
+        old,
+        *(
+            fit(cohort, read_source(batch, each), each)
+            for batch, each in zip(batches, of_batches, strict=False)
+        ),
+    ]
     ids = [part.labels for part in parts]
     labels = SourceLabels(
         [iid for own in ids for iid in own.samples or ()] if all(own.samples for own in ids) else None,
@@ -89,6 +111,25 @@ def read_grown(first: Genotypes, batches: Sequence[Genotypes], reading: Reading)
         for part, size in zip(parts, sizes, strict=True)
     ]
     return replace(stacked(parts), labels=labels, steps=(*old.steps, *steps[1:]))
+
+
+def left_to_filter(reading: Reading, recorded: Sequence[Step]) -> Reading:
+    """Without the filters that `read_grown` gives to parts, unless the whole cohort has had them too."""
+    of_whole = {step.step for step in takewhile(lambda step: step.step != APPEND, reversed(recorded))}
+    return _without(reading, set().union(*_own_filters(recorded)) - of_whole)
+
+
+def _own_filters(steps: Sequence[Step]) -> list[set[str]]:
+    """Of a grown cohort's first upload, and of each batch. A batch's step has only what they dropped."""
+    appends = [step for step in steps if step.step == APPEND]
+    of_first = _DROPS.keys() & {step.step for step in takewhile(lambda step: step.step != APPEND, steps)}
+    of_batches = [{option for option, count in _DROPS.items() if step.counts.get(count)} for step in appends]
+    return [of_first, *of_batches] if appends else []
+
+
+def _without(reading: Reading, options: Iterable[str]) -> Reading:
+    unset: dict[str, Any] = dict.fromkeys(options)
+    return replace(reading, **unset)
 
 
 class _AllSamples:
