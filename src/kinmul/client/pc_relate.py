@@ -18,7 +18,7 @@ from numpy.typing import NDArray
 
 from kinmul.analyses.grm import Method
 from kinmul.analyses.interface import Kind
-from kinmul.analyses.kinship import FIRST_DEGREE, THIRD_DEGREE
+from kinmul.analyses.kinship import FIRST_DEGREE, SECOND_DEGREE, THIRD_DEGREE
 from kinmul.analyses.pc_relate import PcRelate
 from kinmul.analyses.review import SCATTERS, some_of
 from kinmul.analyses.steps import ancestry_model
@@ -48,6 +48,7 @@ from kinmul.protocol import models, numbers
 Pcs: TypeAlias = int | str | os.PathLike[str] | Scores | NDArray[np.floating]
 # The regression takes a sample's leverage, as a share, from its kinships. This much may cost a degree.
 _HIGH_LEVERAGE = 0.25
+_NEARLY_IDENTICAL = 0.45  # as a kinship
 
 
 @dataclass(frozen=True)
@@ -281,10 +282,7 @@ class _Stages:
         return rows
 
     def _without_relatives(self, among: NDArray[np.integer], *, given: bool) -> NDArray[np.integer]:
-        # With few markers the cutoff is raised, so that nearly all strangers still train.
-        # A given set is overruled only from twice that, since chance and admixture both mislead KING.
-        cutoff = max(THIRD_DEGREE, round(SCATTERS / math.sqrt(self.cohort.shape[1]), 4))
-        cutoff = min(2 * cutoff if given else cutoff, FIRST_DEGREE)
+        cutoff = _training_cutoff(self.cohort.shape[1], given=given)
         pairs = self._run([], self.computing, reducer="kinship", minimum=cutoff)
         poor = [] if given else [each.row for each in pairs.poorly_called(cutoff)]
         if poor and len(among := np.setdiff1d(among, poor)) < 2:
@@ -339,6 +337,17 @@ class _Stages:
             made_from=self.cohort.id,
         )
         return self.client.upload(source)
+
+
+def _training_cutoff(markers: int, *, given: bool) -> float:
+    """It rises with few markers, so that nearly all strangers still train, and all of a `given` set.
+
+    That keeps its third degrees too, since KING takes some admixed strangers for those.
+    """
+    chance = round(SCATTERS / math.sqrt(markers), 4)
+    if given:
+        return min(max(SECOND_DEGREE, round(1.5 * chance, 4)), _NEARLY_IDENTICAL)
+    return min(max(THIRD_DEGREE, chance), FIRST_DEGREE)
 
 
 def _require_samples(components: int, training: int) -> None:
