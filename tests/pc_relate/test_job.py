@@ -333,6 +333,31 @@ def test_verify_filters_each_part_of_a_grown_cohort_as_it_was_filtered(client, t
         kinmul.verify(out, first, batches=[batch], align=True, maf=0.1, **given)
 
 
+def test_verify_aligns_a_grown_cohort_as_a_whole_only_if_its_job_did(client, tmp_path):
+    people, at, given = (
+        replace(study(60, 3000), calls=families(60, 3000)),
+        tmp_path.joinpath,
+        {"missing": "pairwise"},
+    )
+    parts = {
+        "a": (slice(30), slice(1, None)),
+        "b": (slice(30, 45), slice(9, None)),
+        "same": (slice(45, 60), slice(1, None)),
+        "more": (slice(45, 60), slice(None)),
+    }
+    for name, part in parts.items():
+        write(people.take(*part), at(f"{name}.bed"))
+        *lines, last = at(f"{name}.bim").read_text().splitlines()
+        at(f"{name}.bim").write_text("\n".join([*lines, "\t".join([*last.split()[:4], "A", "T\n"])]))
+    grown = client.append(client.upload(at("a.bed"), **given), at("b.bed"), align=True, **given)
+    again = {"batches": [at("b.bed")], "align": True, **given}
+    kinmul.pca(grown, 2, client, **given).save(at("p"))
+    assert kinmul.verify(at("p.eigenvec"), at("a.bed"), **again).provenance_compared
+    for other in at("same.bed"), at("more.bed"):
+        kinmul.multiply(grown, other, client=client, align=other.stem == "more", **given).save(at("t.zarr"))
+        assert kinmul.verify(at("t.zarr"), at("a.bed"), other, **again).provenance_compared
+
+
 def test_new_pairs_pass_verify_with_poorly_called_samples_and_never_for_all_pairs(cluster, client, tmp_path):
     calls, out = np.where(CALLS[:40] == 3, -1, CALLS[:40].astype(np.int8)), tmp_path / "a.kin0"
     calls[[5, 35], 40:] = -1

@@ -114,8 +114,10 @@ def read_grown(
 
 
 def left_to_filter(reading: Reading, recorded: Sequence[Step]) -> Reading:
-    """Without the filters that `read_grown` gives to parts, unless the whole cohort has had them too."""
+    """Without the options that `read_grown` gives to parts, unless the whole cohort has had them too."""
     of_whole = {step.step for step in takewhile(lambda step: step.step != APPEND, reversed(recorded))}
+    if _own_filters(recorded) and "align" not in of_whole:
+        reading = replace(reading, align=False)
     return _without(reading, set().union(*_own_filters(recorded)) - of_whole)
 
 
