@@ -7,7 +7,6 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
-| N761 | [PC-Relate can list strangers of a minority ancestry if most samples lack many of their markers; `--geno` avoids it](N761-markers-that-most-samples-lack.md) | simulation |
 | R20 | [A user who comes under a public name gets only one gateway](R20-public-names-get-one-gateway.md) | a testing model |
 | N1081 | [A block of a large table that goes blank under the running ledger is noticed only after some minutes](N1081-a-block-goes-blank-under-the-running-ledger.md) | a testing model |
 | N1132 | [Small jobs can wait behind larger ones, after 200 jobs beside one long job or behind a job that far outlasts its forecast](N1132-small-jobs-can-wait-behind-larger-ones.md) | a reviewing model |
@@ -26,6 +25,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
+| N761 | [PC-Relate can list strangers of a minority ancestry if most samples lack many of their markers; `--geno` avoids it](N761-markers-that-most-samples-lack.md) | simulation |
 | N161 | [Without TLS, whoever takes a stopped node's port hears signed requests](N161-an-impostor-hears-signed-requests.md) | a reviewing model |
 | N911 | [After all store nodes were down, one that does not return stops the replicated store](N911-the-store-waits-for-a-dead-node.md) | a testing model |
 | N912 | [A deleted cohort's sample IDs stay in the ledger's files beyond `policy.erase_within_s`](N912-deleted-ids-stay-in-the-ledgers-log.md) | a testing model |
@@ -508,3 +508,17 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1010 | [`--prefer` misses the people of an appended VCF](N1010-prefer-misses-an-appended-vcf.md) | a testing model |
 | N1012 | [An array that counts the other allele at some markers is believed against a file](N1012-a-frame-that-counts-the-minor-allele.md) | a reviewing model |
 | N1013 | [An undeclared species loses autosomes if its panel has no marker on some chromosome](N1013-another-species-without-chromosome-22.md) | a reviewing model |
+| N1040 | [PC-Relate loses the relatives that `--train` includes](N1040-relatives-in-train-are-lost.md) | a testing model |
+| N1041 | [`verify` rejects a right list of new pairs that names an earlier sample as poorly called](N1041-verify-rejects-new-pairs.md) | a testing model |
+| N1042 | [`verify --batch` refuses a right result if an upload or a batch was filtered by itself](N1042-verify-filters-a-grown-cohort-as-a-whole.md) | a reviewing model |
+| N1043 | [`verify` takes PC-Relate's components and training set from the service](N1043-verify-trusts-the-services-components.md) | a reviewing model |
+| N1044 | [`verify` cannot check a list of `--unrelated`](N1044-verify-never-reads-an-unrelated-set.md) | a reviewing model |
+| N1045 | [`verify` can miss an omitted principal component](N1045-verify-misses-an-omitted-component.md) | a reviewing model |
+| N1046 | [Chance pairs push strangers out of the training set and of `--unrelated`](N1046-chance-pairs-prune-unrelated-sets.md) | a reviewing model |
+| N1047 | [A PCA places a sample by a few calls without a note](N1047-a-pca-places-a-sample-by-nine-calls.md) | a reviewing model |
+| N1048 | [Saving to a full disk gives a bare `OSError`](N1048-a-full-disk-gives-a-bare-oserror.md) | a testing model |
+| N1049 | [A result's plan, `/pairs` and `/text` rest on one coordinator's word](N1049-a-plan-on-one-coordinators-word.md) | a reviewing model |
+| N1050 | [Weak components might exceed 10⁻⁴, and some jobs fail where plink2 answers](N1050-weak-components.md) | a reviewing model |
+| N1051 | [Degrees ignore linkage, and up to 0.004% of strangers are named relatives](N1051-strangers-are-named-relatives-by-chance.md) | a reviewing model |
+| N1052 | [A `.kin0` of `--new` has no mark of its own](N1052-a-list-of-new-pairs-has-no-mark.md) | a reviewing model |
+| N1053 | [`verify` refuses the PCA of a cohort that grew with `--align`](N1053-verify-aligns-a-grown-cohort-twice.md) | a testing model |
