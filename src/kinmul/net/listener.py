@@ -10,6 +10,7 @@ import errno
 import resource
 import socket
 import ssl
+import sys
 import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
@@ -22,6 +23,7 @@ BACKLOG = 2048
 MOST_ANONYMOUS = 2048
 MOST_PER_USER = 4096  # twice the requests that a user may have open
 SHARE = 4  # the anonymous get at most a quarter of the process's descriptors, and so does each user
+FEW = 16  # connections that are left to each user when all users together have two such shares
 GRACE_S = 1.0  # for showing a credential, however many others wait
 _POLL_S, _LONGEST_TURN_S = (
     0.02,
@@ -80,7 +82,9 @@ class Listener:
 
         If the user has too many, the one that has been idle for longest is closed, or else this is refused.
         """
-        if self._busy[user] >= (most := _bound(MOST_PER_USER)):
+        together = 2 * _bound(sys.maxsize)
+        most = _bound(MOST_PER_USER if self._busy.total() < together else FEW)
+        if self._busy[user] >= most:
             raise Unavailable(f"a user may have {most:,} busy connections to this server; retry shortly")
         connection, idle = self._take(address := tuple(peer or ())[:2]), self._idle[user]
         if len(idle) + self._busy[user] >= most:
@@ -88,6 +92,10 @@ class Listener:
                 del idle[ended]
         while len(idle) + self._busy[user] >= most:
             _hang_up(idle.pop(next(iter(idle))))
+        if self._busy.total() + sum(map(len, self._idle.values())) >= together and (
+            fullest := max(self._idle.values(), key=len)
+        ):
+            _hang_up(fullest.pop(next(iter(fullest))))
         self._busy[user] += 1
         try:
             yield
