@@ -522,3 +522,4 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1051 | [Degrees ignore linkage, and up to 0.004% of strangers are named relatives](N1051-strangers-are-named-relatives-by-chance.md) | a reviewing model |
 | N1052 | [A `.kin0` of `--new` has no mark of its own](N1052-a-list-of-new-pairs-has-no-mark.md) | a reviewing model |
 | N1053 | [`verify` refuses the PCA of a cohort that grew with `--align`](N1053-verify-aligns-a-grown-cohort-twice.md) | a testing model |
+| N1130 | [Three users together, or a flood of unknown tokens, keep others out of a coordinator](N1130-three-users-or-unknown-tokens-keep-others-out.md) | a reviewing model |
