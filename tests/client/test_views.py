@@ -1,5 +1,8 @@
 """An unnamed filter stores no genotypes, and is as good as a copy for as long as its parent lasts."""
 
+import contextlib
+from functools import partial
+
 import numpy as np
 import pytest
 
@@ -112,6 +115,47 @@ def test_views_fit_where_a_copy_is_refused(client):
     with pytest.raises(kinmul.Refused, match="neither a user"):
         views[0].share_with("nobody")
     assert client.cohort(views[0].id).info == views[0].info and (views[0].counts()[:, 1] == 2000).all()
+
+
+@pytest.mark.parametrize("deed", ["rename", "publish", "share", "upload", "submit"])
+def test_a_copy_of_a_refused_request_changes_nothing_once_there_is_room(client, monkeypatch, deed):
+    parent, junk = (client.upload(np.full((1400, 10_000), call, np.int8)) for call in (1, 2))
+    view, call, refused = parent.filter(maf=0.1), client._service.call, []
+    act = {
+        "rename": lambda: view.rename("kept"),
+        "publish": view.share,
+        "share": lambda: view.share_with("admin"),
+        "upload": lambda: client.upload(np.zeros((1400, 10_000), np.int8)),
+        "submit": lambda: client.submit(parent, client.upload(np.zeros((800, 10_000), np.int8))),
+    }[deed]
+
+    def overheard(*arguments, **options):
+        try:
+            return call(*arguments, **options)
+        except kinmul.Refused:
+            refused.append(partial(call, *arguments, **options))
+            raise
+
+    def state():
+        own = (each.info for each in client.cohorts() if each.info.user == parent.info.user)
+        return (
+            [each.model_dump(exclude={"revision"}) for each in own],
+            client.jobs(),
+            client.me().stored_bytes,
+        )
+
+    monkeypatch.setattr(client._service, "call", overheard)
+    with pytest.raises(kinmul.Refused, match="quota"):
+        act()
+    junk.delete()
+    before = state()
+    with contextlib.suppress(kinmul.Refused):
+        refused[0]()
+    assert state() == before
+    if deed != "submit":
+        act()
+        assert state() != before
+    parent.delete()
 
 
 def test_a_lost_table_is_repaired_from_a_view_with_the_same_genotypes(cluster, path):

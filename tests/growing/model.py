@@ -5,6 +5,8 @@ given up arrives after she has confirmed the opposite. Neither may change anythi
 """
 
 import contextlib
+import io
+import json
 import os
 import random
 import secrets
@@ -46,6 +48,7 @@ WEIGHTS = {
     "publish": 1,
     "make_private": 1,
     "repeat": 3,
+    "audit": 1,
 }
 
 
@@ -127,7 +130,7 @@ class Users:
     def __init__(self, cluster, seed, weights=WEIGHTS):
         self.cluster, self.draw, self.weights, self.model = cluster, random.Random(seed), weights, Model()
         self.admin, self.tokens, self.clients = cluster.connect(), {}, {}
-        self.made, self.sent, self.waiting, self.story = set(), [], [], []
+        self.made, self.sent, self.waiting, self.story = {}, [], [], []
         for _ in range(3):
             self.add_user()
 
@@ -151,7 +154,7 @@ class Users:
     def check(self, after_collecting):
         def stored():
             keys = in_store(self.cluster, lambda store: store.keys("cohorts/"))
-            return {key.split("/")[1] for key in keys} & self.made
+            return {key.split("/")[1] for key in keys} & self.made.keys()
 
         kept = {each.id for each in self.model.kept()}
         if after_collecting:
@@ -212,9 +215,9 @@ class Users:
         return pd.DataFrame(matrices.cohort(samples, MARKERS, seed), [f"s{seed}-{n}" for n in range(samples)])
 
     def keep(self, owner, calls, name, **facts):
-        self.made.add(self.answer.id)
         self.story.append(f"  gives {owner} {self.answer.id}, named {name}")
         self.model.alive.append(version := Version(self.answer.id, owner, calls, **facts))
+        self.made[version.id] = version
         if name:
             self.model.give_name(version, name)
 
@@ -311,9 +314,21 @@ class Users:
             for each in self.model.versions(version):
                 each.readers.clear()
 
+    def as_owner(self, version):
+        return mock.patch.dict(os.environ, self.cluster.env | {"KINMUL_TOKEN": self.tokens[version.owner]})
+
     def run_unshare(self, version, users):
-        with mock.patch.dict(os.environ, self.cluster.env | {"KINMUL_TOKEN": self.tokens[version.owner]}):
+        with self.as_owner(version):
             access.unshare(version.name or version.id, users)
+
+    def audit(self):
+        if named := [each for each in self.model.alive if each.name]:
+            version, printed = self.pick(named), io.StringIO()
+            with self.as_owner(version), contextlib.redirect_stdout(printed):
+                access.audit(version.name, limit=500, json=True)
+            subjects = {entry["subject"] for entry in json.loads(printed.getvalue())}
+            versions = {each.id for each in self.made.values() if each.first is version.first}
+            assert subjects == versions, f"the log of {version.id} has {subjects} for {versions}"
 
     def repeat(self):
         for send in self.draw.choices(self.sent, k=5):

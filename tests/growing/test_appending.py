@@ -94,7 +94,7 @@ def test_a_key_appends_one_batch_once(client):
         client.append(first, calls[20:], key="k")
     with pytest.raises(kinmul.Refused, match="another cohort"):
         client.append(client.upload(calls), calls[10:20], key="k")
-    assert client.append(first, calls[10:20]).shape == (30, 50)
+    assert client.append(first, calls[10:20], key="once more").shape == (30, 50)
 
 
 def test_a_repeated_append_adds_nothing_until_its_batch_is_deleted_or_it_has_a_new_key(client, env, tmp_path):
@@ -156,6 +156,19 @@ def test_a_deletion_spares_a_batch_that_its_sender_cannot_have_meant(cluster):
         ann.refused("bad-input", "DELETE", f"/cohorts/{first.id}?all_versions=true{query}")
     first.delete()
     assert [each.id for each in client.cohorts() if each.info.user == ann.name] == [second.id]
+
+
+def test_a_batch_that_was_appended_under_another_key_is_not_added_again(client):
+    """As by an earlier client, which drew its keys at random."""
+    first, *batches = np.split(cohort(280, WIDE, 13), 4)
+    client.upload(first, "york")
+    versions = [client.append("york", batch, key=f"key-{n}") for n, batch in enumerate(batches[:2])]
+    before = client.me().stored_bytes
+    for batch, version in zip(batches, versions, strict=False):
+        with pytest.warns(UserWarning, match="nothing was added"):
+            assert client.append("york", batch).id == version.id
+    assert (client.cohort("york").id, client.me().stored_bytes) == (versions[1].id, before)
+    assert client.append("york", np.vstack([batches[0][:-1], batches[2][-1:]])).shape[0] == 280
 
 
 def test_a_refused_append_leaves_a_view_a_view(client, tmp_path):

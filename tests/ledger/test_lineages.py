@@ -72,6 +72,13 @@ async def test_a_deletion_that_was_given_up_spares_a_cohort_that_its_owner_went_
     assert await seen_by(ledger, "ann") == before
 
 
+async def test_both_copies_of_a_deletion_say_that_it_was_done(desk, ledger):
+    cohort, key = await desk.cohort(), await ledger.users.issue_key()
+    for user, found in ("bob", False), ("ann", True), ("ann", True), ("bob", False):
+        assert await ledger.cohorts.delete(user, cohort.id, key=key) == found
+    assert not await ledger.cohorts.delete("ann", cohort.id, key=await ledger.users.issue_key())
+
+
 async def test_an_upload_that_was_resumed_is_not_abandoned_by_an_earlier_run(ledger):
     upload, late = await ledger.cohorts.begin("ann", "key", 8, 40, BATCH), await ledger.users.issue_key()
     await ledger.cohorts.begin("ann", "key", 8, 40, BATCH)

@@ -323,9 +323,12 @@ class Client:
 
         try:
             return send()
-        except RefusedOnRepeat:  # a copy that still waits somewhere must not start the job after all
-            with suppress(Refused):
-                return send(withdraw=True)
+        except Refused as refusal:
+            if refusal.message == models.WITHDRAWN:  # a copy was refused, for a cause that has passed
+                return self.submit_request(submission)
+            if isinstance(refusal, RefusedOnRepeat):  # a copy that still waits must not start the job
+                with suppress(Refused):
+                    return send(withdraw=True)
             raise
 
     def dry_run_request(self, submission: models.Submission) -> models.DryRun:

@@ -72,6 +72,18 @@ def has_turn(key: str | None) -> bool:
     return bool(_TURN.match(key or ""))
 
 
+async def is_void(database: Database, sender: str, thing: str, key: str | None) -> bool:
+    """Whether a change with this key of `asked_by` has not been made, and never will be."""
+    sql = """SELECT 1 FROM turns WHERE slot = %(slot)s AND turn > %(turn)s::bigint
+        AND NOT EXISTS (SELECT FROM idempotency_keys WHERE key = %(key)s)"""
+    return bool(await database.run(sql, {"slot": slot_of(sender, thing), "turn": _turn_of(key), "key": key}))
+
+
+def _turn_of(key: str | None) -> int | None:
+    found = _TURN.match((key or "").rpartition("\n")[2])  # its user's name may stand before it
+    return int(found[1]) if found else None
+
+
 async def change(
     database: Database,
     sender: str,
@@ -86,9 +98,10 @@ async def change(
     `since` is another slot that can refuse the key. The statements must take the lock that guards it.
     `options` are those of `Database.run`.
     """
-    found = _TURN.match((values["key"] or "").rpartition("\n")[2])  # its user's name may stand before it
-    place = {"slot": slot_of(sender, thing), "since": since, "turn": found and int(found[1])}
+    place = {"slot": slot_of(sender, thing), "since": since, "turn": (turn := _turn_of(values["key"]))}
     rows = await database.run(_TAKE_TURN + sql, {**values, **place}, **options)
-    if found and not await database.run("SELECT 1 FROM idempotency_keys WHERE key = %(key)s", values):
+    if turn is not None and not await database.run(
+        "SELECT 1 FROM idempotency_keys WHERE key = %(key)s", values
+    ):
         raise Refused("bad-input", OVERTAKEN)
     return rows

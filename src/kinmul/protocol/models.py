@@ -78,6 +78,7 @@ MAX_BATCH = 1024  # chunks in one request for URLs
 MAX_BUNDLE = 128  # tiles in one request for their contents
 MAX_TALLIED = 1 << 19  # samples in one request for their tallies
 MAX_WAIT_S = 30  # of one long poll
+WITHDRAWN = "this attempt was withdrawn; submit the job with another"
 ATTEMPT_HEADER = "Kinmul-Attempt"  # the same on all copies of one submission
 QUEUED_HEADER = "Kinmul-Queued"  # on a 503: the user's earlier requests are being served, so do not give up
 TIMELINE_PAGE = 20_000  # spans
@@ -288,12 +289,14 @@ class Upload(ResponseBody):
     cohort: CohortInfo | None = None  # set if this upload was completed already
     earlier: EarlierCohort | None = None
     namings: int | None = None  # grows whenever you give a cohort a name; pass it on to the completion
+    alike: list[str] = []  # versions that may have this batch already, under a key that does not show it
 
 
 class Seam(ResponseBody):
     """The samples of a cohort's last chunk, unless that is full. A batch's chunks are cut after these."""
 
     packed: str  # in base64
+    first_chunk: str | None = None  # the digest of chunk 0, once the upload is complete
 
 
 class Chunks(RequestBody):

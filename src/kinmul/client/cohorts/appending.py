@@ -7,7 +7,7 @@ from dataclasses import replace
 import numpy as np
 
 from kinmul.client.cohorts.deriving import copying_s, open_stored
-from kinmul.client.cohorts.upload import Uploader, has_markers, labels_of
+from kinmul.client.cohorts.upload import Uploader, abandon, has_markers, labels_of
 from kinmul.client.transport.service import FAULTY_COORDINATOR, ServiceConnection, path_of, validated
 from kinmul.client.transport.transfer import Progress
 from kinmul.data import chunks
@@ -55,6 +55,10 @@ def append(
         request = validated(models.NewUpload, key=used, append_to=cohort.id, **shape)
         try:
             upload = service.call(models.Upload, "POST", "/uploads", request)
+            if not key and (earlier := _version_with(service, upload.alike, source, completion.labels)):
+                abandon(service, upload)
+                note(_has_had(earlier))
+                return earlier
             grown, sent = _send(service, cohort, request, upload, source, completion, progress)
         except Refused as refusal:
             if refusal.reason != "not-found":  # as when the upload was dropped, or its version deleted
@@ -65,10 +69,7 @@ def append(
             continue
         if grown.batch_digest == sent:
             if upload.cohort and not key:
-                note(
-                    f"The cohort has had this batch since version {grown.version}, so nothing was added. "
-                    "To add it all the same, give a new key."
-                )
+                note(_has_had(grown))
             return grown
         if not (upload.cohort or hashed_again):  # a run with the same key may have cut this one short
             hashed_again = True
@@ -77,6 +78,29 @@ def append(
             raise Refused("bad-input", f"the key {key!r} belongs to another batch; choose another key")
         raise Corrupt(f"cohort {grown.id} has another batch than was sent; delete it, {FAULTY_COORDINATOR}")
     raise Unavailable(f"others appended to cohort {reference!r} during each of {TRIES} tries")
+
+
+def _has_had(version: models.CohortInfo) -> str:
+    return (
+        f"The cohort has had this batch since version {version.version}, so nothing was added. "
+        "To add it all the same, give a new key."
+    )
+
+
+def _version_with(
+    service: ServiceConnection, versions: list[str], batch: Source, labels: models.Labels
+) -> models.CohortInfo | None:
+    """The one of these that added this batch. All of the batch is read only if its first chunk matches."""
+    for version in versions:
+        seam = service.call(models.Seam, "GET", f"/uploads/{version}/seam", work_s=1)
+        source = _after(base64.b64decode(seam.packed), batch)
+        if seam.first_chunk == chunks.digest(source.packed(*next(source.spans())).ravel().data):
+            found = service.call(models.CohortInfo, "GET", f"/cohorts/{version}")
+            if found.batch_digest == label_digests.of_batch(
+                _digests(source), label_digests.of_samples(labels)
+            ):
+                return found
+    return None
 
 
 def _key_of(first_version: str, batch: Source, labels: models.Labels) -> str:

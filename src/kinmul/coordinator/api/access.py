@@ -8,8 +8,11 @@ from fastapi import APIRouter, Path, Query
 from kinmul.coordinator.api import views
 from kinmul.coordinator.api.cohorts import refuse_sharing
 from kinmul.coordinator.api.jobs import Limit
-from kinmul.coordinator.service import Caller, Reference, Served, Whose, not_found
+from kinmul.coordinator.service import Caller, Reference, Served, Service, Whose, not_found
+from kinmul.errors import Refused
 from kinmul.ledger.access.sharing import owner_of
+from kinmul.ledger.idempotency import has_turn
+from kinmul.planning.plan import CohortFacts
 from kinmul.protocol import models
 
 Group = Annotated[models.GroupName, Path()]
@@ -30,11 +33,21 @@ async def share(
     cohort = None if is_job else (await service.ledger.cohorts.find(user.name, subject)).get(subject)
     is_own_view = cohort and cohort.facts.view and cohort.user == user.name and not cohort.borrowed_from
     if cohort and is_own_view and await service.ledger.sharing.knows(user.name, recipient):
-        await views.make_real(service, user.name, cohort.facts)
+        await _copy_to_share(service, user.name, cohort.facts, key)
     if not await service.ledger.sharing.share(user.name, subject, recipient, key):
         if cohort:
             refuse_sharing(cohort.borrowed_from)
         raise not_found("cohort or job", subject)
+
+
+async def _copy_to_share(service: Service, user: str, view: CohortFacts, key: str | None) -> None:
+    """If it is refused, no other copy of the request shares the view later."""
+    try:
+        if not await service.ledger.sharing.is_void(user, view.id, key):
+            await views.make_real(service, user, view)
+    except Refused:
+        if not has_turn(key) or await service.ledger.sharing.is_void(user, view.id, key, refusing=True):
+            raise
 
 
 @router.delete("/shares/{subject}/{recipient}", status_code=204)

@@ -91,18 +91,29 @@ async def begin_upload(asked: models.NewUpload, user: Caller, service: Served) -
     if staged and not upload.choice:
         await service.ledger.upload_chunks.resume(user.name, upload.id)
     earlier = await _earlier(service, user.name, asked.first_chunk) if asked.first_chunk else None
-    return models.Upload(id=upload.id, chunks=chunks, staged=staged, earlier=earlier, namings=upload.namings)
+    alike = (
+        await service.ledger.cohorts.alike_batches(user.name, base.first_version, asked.samples)
+        if base
+        else []
+    )
+    return models.Upload(
+        id=upload.id, chunks=chunks, staged=staged, earlier=earlier, namings=upload.namings, alike=alike
+    )
 
 
 @router.get("/uploads/{upload_id}/seam")
 async def get_seam(upload_id: Reference, user: Caller, service: Served) -> models.Seam:
     """Returns the packed rows that go before those of an appended batch, in its chunk 0."""
-    if not (base := (await find_upload(service, user.name, upload_id)).base):
+    if not (base := (upload := await find_upload(service, user.name, upload_id)).base):
         return models.Seam(packed="")
     await service.ledger.cohorts.record_read(user.name, base.id)
     if growing.seam_rows(base):
         await views.store_chunks(service, user.name, base, slice(-1, None))
-    return models.Seam(packed=base64.b64encode(await growing.read_seam(service.store, base)).decode())
+    seam, first = await growing.read_seam(service.store, base), None
+    if upload.state == "ready":
+        grown = await find_cohort(service, user.name, upload.id)
+        first = await growing.first_new_chunk(service.store, base, grown.facts)
+    return models.Seam(packed=base64.b64encode(seam).decode(), first_chunk=first)
 
 
 @router.post("/uploads/{upload_id}/urls")
@@ -242,13 +253,30 @@ async def change_cohort(
         refuse_sharing(cohort.borrowed_from)
     if asked.revision not in (None, cohort.revision):
         return await _describe(service, user.name, cohort)
-    if asked.name or asked.shared:
-        await views.make_real(service, user.name, cohort.facts)
-    change = asked.name, asked.shared, asked.revision
-    changed = await service.ledger.cohorts.change(user.name, cohort.facts.id, *change)
+    change, changed = (asked.name, asked.shared, asked.revision), None
+    if await _prepare_change(service, user.name, cohort.facts, asked):
+        changed = await service.ledger.cohorts.change(user.name, cohort.facts.id, *change)
     return await _describe(
         service, user.name, changed or await find_cohort(service, user.name, cohort.facts.id)
     )
+
+
+async def _prepare_change(
+    service: Service, user: str, cohort: CohortFacts, asked: models.CohortChange
+) -> bool:
+    """Copies a view that is to last. False if the request is void, as all copies of a refused one are."""
+    cohorts, revision = service.ledger.cohorts, asked.revision
+    if not (cohort.view and (asked.name or asked.shared)):
+        return True
+    if revision is not None and not await cohorts.may_change(user, cohort.id, asked.name, revision):
+        return False
+    try:
+        await views.make_real(service, user, cohort)
+    except Refused:
+        if revision is None or await cohorts.refuse_change(user, cohort.id, revision):
+            raise
+        return False
+    return True
 
 
 @router.delete("/cohorts/{reference}", status_code=204)

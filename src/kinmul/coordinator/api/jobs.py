@@ -22,6 +22,7 @@ from kinmul.coordinator.service import (
     service_of,
     whose_jobs,
 )
+from kinmul.errors import Refused
 from kinmul.ledger.records.jobs import JobRecord
 from kinmul.protocol import models
 from kinmul.protocol.outcomes import Outcome
@@ -59,9 +60,21 @@ async def submit(
     async with service.turns.of(user.name):
         if attempt and withdraw:
             await service.ledger.jobs.withdraw(user.name, attempt)
-        job = report(service, await admission.submit(service, user.name, asked, attempt))
+        job = report(service, await _submit(service, user.name, asked, attempt))
     prepare_for_manifest(service, job.tiles.total)
     return job
+
+
+async def _submit(service: Service, user: str, asked: models.Submission, attempt: str | None) -> JobRecord:
+    """A refusal withdraws the attempt, since a proxy may have made copies that the sender does not know."""
+    try:
+        return await admission.submit(service, user, asked, attempt)
+    except Refused:
+        if attempt:
+            await service.ledger.jobs.withdraw(user, attempt)
+            if await service.ledger.jobs.with_key(user, asked.key):  # a copy may just have made it
+                return await admission.submit(service, user, asked, attempt)
+        raise
 
 
 @router.get("/jobs")

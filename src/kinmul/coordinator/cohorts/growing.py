@@ -23,6 +23,12 @@ async def read_seam(store: Store, base: CohortFacts) -> bytes:
     return (await _split(store, base))[1] if seam_rows(base) else b""
 
 
+async def first_new_chunk(store: Store, base: CohortFacts, grown: CohortFacts) -> str:
+    """The digest of the chunk that begins with the seam."""
+    digests = chunks.read_index(await _read(store, grown.id, grown.digest))
+    return digests[base.samples // chunks.chunk_rows(base.markers)]
+
+
 async def require_sound(ledger: Ledger, base: CohortFacts) -> None:
     """A new version shares its base's chunks, so it is not confirmed while one is known to be unreadable."""
     if not (damage := await ledger.scrubbing.known_damage(base.id)):

@@ -9,7 +9,7 @@ import msgspec
 from kinmul.errors import Refused
 from kinmul.ledger.access.audit import LOG
 from kinmul.ledger.database import Database
-from kinmul.ledger.idempotency import FRESH, IS_FRESH, asked_by, change, overtake, slot_of
+from kinmul.ledger.idempotency import FRESH, IS_FRESH, asked_by, change, is_void, overtake, slot_of
 from kinmul.ledger.lineage import lineage_of, ready_versions, versions_of
 
 GROUPS_PER_USER = 100
@@ -230,6 +230,13 @@ class Sharing:
         return bool(
             await self._database.run(f"SELECT 1 WHERE {_KNOWN}", {"user": user, "recipient": recipient})
         )
+
+    async def is_void(self, user: str, subject: str, key: str | None, *, refusing: bool = False) -> bool:
+        """Whether no request with this key has shared, or will. `refusing` first voids unused keys."""
+        lineage = await lineage_of(self._database, user, subject)
+        if refusing:
+            await lineage.overtake()
+        return await is_void(self._database, user, lineage.first, asked_by(user, key)["key"])
 
     async def share(self, user: str, subject: str, recipient: str, key: str | None = None) -> bool:
         """False if the user owns no such cohort or job."""

@@ -9,7 +9,7 @@ import msgspec
 
 from kinmul.config import PolicySettings
 from kinmul.data.endings import named_like_files
-from kinmul.errors import Refused
+from kinmul.errors import Refused, Unavailable
 from kinmul.ledger.access.audit import LOG, log_read
 from kinmul.ledger.access.sharing import (
     IN_TURN,
@@ -117,7 +117,7 @@ _NEW_ID = "'c-' || left(encode(sha256(uuid_send(gen_random_uuid())), 'hex'), 20)
 _HAS_LOST_BASE = (
     "(base IS NOT NULL AND NOT EXISTS (SELECT FROM cohorts b WHERE b.id = cohorts.base OFFSET 0))"
 )
-# The call may then be a late copy of the one that began a deleted cohort, which must take no room.
+# The call may then be a late copy of one that was refused, or began a deleted cohort. That must take no room.
 _KEY_IS_SPENT = "EXISTS (SELECT FROM idempotency_keys WHERE key = spent_key(%(user)s, %(key)s))"
 _BEGIN = f"""
 {ONE_AT_A_TIME}
@@ -134,6 +134,10 @@ WITH made AS (
     FROM (SELECT CASE WHEN {_KEY_IS_SPENT} THEN %(size)s ELSE 0 END AS unreserved) AS room
     WHERE {_OPEN} < {OPEN_UPLOADS} AND {WITHIN_QUOTA} AND {UPLOAD_FITS} ON CONFLICT DO NOTHING
     RETURNING {_UPLOAD}
+), refused AS (
+    INSERT INTO idempotency_keys SELECT spent_key(%(user)s, %(key)s) WHERE NOT EXISTS (TABLE made)
+        AND NOT EXISTS (SELECT FROM cohorts WHERE user_name = %(user)s AND key = %(key)s)
+    ON CONFLICT DO NOTHING
 )
 SELECT *, true AS fresh FROM made
 UNION ALL SELECT {_UPLOAD}, false FROM cohorts WHERE user_name = %(user)s AND key = %(key)s
@@ -148,7 +152,7 @@ WHERE {OWN} AND state = 'staging' AND {WITHIN_QUOTA} AND {UPLOAD_FITS};
 SELECT 1 FROM cohorts WHERE {OWN} AND state = 'staging' AND unreserved_bytes > 0
 """
 _STANDING = f"""SELECT stored_bytes(%(user)s) AS stored, {_OPEN} AS open, {OPEN_BYTES}::bigint AS open_bytes,
-    {ROOM_LEFT}, {WITHIN_QUOTA} AS fits"""
+    {ROOM_LEFT}, {WITHIN_QUOTA} AS fits, {UPLOAD_FITS} AS has_room"""
 
 IS_STAGING = f"EXISTS (SELECT FROM cohorts WHERE {OWN} AND state = 'staging')"
 TOUCH = f"""UPDATE cohorts SET touched_at = now()
@@ -266,10 +270,19 @@ SELECT {_RECORD} FROM cohorts WHERE {OWN} AND state = 'ready'
 # A filter without a name finds its earlier copy by the key, and its caller may delete that as a scratch copy.
 _CHANGED = """name = coalesce(%(name)s, name), shared = coalesce(%(shared)s, shared), revision = revision + 1,
     key = CASE WHEN parent IS NULL OR %(name)s IS NULL THEN key END"""
-# If the name has been given since the cohort got its revision, the request may be older than that. A new
-# revision voids every copy of it, and a caller who still waits asks again.
+# If the name has been given since the cohort got its revision, the request may be older than that. It may
+# also be a copy of one that was refused. A new revision voids every copy, and a caller who waits asks again.
+_REFUSAL = "('change ' || %(id)s || ' ' || %(revision)s::text)"
 _VOID_IF_LATE = f"""UPDATE cohorts SET revision = revision + 1, namings_seen = {_NAMINGS}
-    WHERE {OWN} AND state = 'ready' AND revision = %(revision)s AND {_given_since("namings_seen")};"""
+    WHERE {OWN} AND state = 'ready' AND revision = %(revision)s
+        AND ({_given_since("namings_seen")}
+            OR EXISTS (SELECT FROM idempotency_keys WHERE key = {_REFUSAL}));"""
+_IS_AT_REVISION = f"SELECT 1 FROM cohorts WHERE {OWN} AND revision = %(revision)s"
+_REFUSE_CHANGE = f"""
+{ONE_AT_A_TIME}
+INSERT INTO idempotency_keys SELECT {_REFUSAL} ON CONFLICT DO NOTHING;
+{_IS_AT_REVISION}
+"""
 _AT_REVISION = "state = 'ready' AND revision = coalesce(%(revision)s, revision)"
 _IS_ANOTHER_VERSION = "%(shared)s IS NOT NULL AND id <> %(id)s"  # which only a change of sharing concerns
 _REVISE_OTHERS = "WITH " + revise_versions(
@@ -287,7 +300,7 @@ SELECT {_RECORD} FROM changed
 # They are locked in the order of their IDs, as when a job is accepted. `garbage` deletes what other users
 # have derived. A version without a name stands for the newest, which may just have taken the name from it,
 # unless that has another name than the caller knows. An append keeps its key, since a later version may still
-# have its batch.
+# have its batch. A second copy of a request finds in the audit log that the first has done its work.
 _DELETE = f"""
 {ONE_AT_A_TIME}
 WITH RECURSIVE {FRESH}, versions AS ({ready_versions("%(id)s")} AND %(all_versions)s
@@ -322,7 +335,9 @@ WITH RECURSIVE {FRESH}, versions AS ({ready_versions("%(id)s")} AND %(all_versio
         ORDER BY id FOR NO KEY UPDATE))
     RETURNING id, user_name
 ), logged AS ({LOG} SELECT %(user)s, 'delete', id, user_name, NULL FROM deleted)
-SELECT EXISTS (TABLE deleted) AS found, (TABLE outgrown) AS newer
+SELECT (TABLE outgrown) AS newer, EXISTS (TABLE deleted) OR NOT {IS_FRESH} AND EXISTS (
+    SELECT FROM (SELECT * FROM audit WHERE subject = %(id)s OFFSET 0) AS entries
+    WHERE action = 'delete' AND actor = %(user)s) AS found
 """
 
 # The cohorts that each reference could mean, the user's own first. No name has the form of an ID.
@@ -338,6 +353,14 @@ FROM unnest(%(references)s::text[]) AS reference, LATERAL (
 ORDER BY found.user = %(user)s DESC, created_at
 """
 
+
+# The client's default key is the first version's ID and the batch's digest, which finds the batch by itself.
+_ALIKE_BATCHES = """
+SELECT id FROM (SELECT * FROM cohorts WHERE lineage = %(first)s AND state = 'ready' OFFSET 0) AS version
+WHERE user_name = %(user)s AND (key ~ ('^' || lineage || '-[0-9a-f]{64}$')) IS NOT true
+    AND samples - (SELECT samples FROM cohorts WHERE id = version.base) = %(added)s
+ORDER BY samples DESC
+"""
 
 _FILTERED_EARLIER = """
 SELECT old.facts, later.samples = whole.samples AS has_all
@@ -425,7 +448,7 @@ class Cohorts:
             return upload
         raise await self._no_room(user, size)
 
-    async def _no_room(self, user: str, size: int) -> Refused:
+    async def _no_room(self, user: str, size: int) -> Refused | Unavailable:
         quota, lapse_s = self._policy.quota_bytes, self._policy.abandon_uploads_s
         values = {"user": user, "size": size, "quota": quota, "room": self._room}
         [row] = await self._database.run(_STANDING, values)
@@ -435,6 +458,8 @@ class Cohorts:
                 f"you have {OPEN_UPLOADS} unfinished uploads, which is the limit; complete or delete some, "
                 f"or wait {lapse_s:g} s for them to be dropped",
             )
+        if row["fits"] and row["has_room"]:
+            return Unavailable("there was no room for the cohort a moment ago, but now there is; try again")
         if row["fits"]:
             return store_full("cohort", size, row["capacity"], row["free"])
         message = over_quota("cohort", size, row["stored"], quota).message
@@ -499,6 +524,11 @@ class Cohorts:
         """None unless the cohort is the user's own."""
         sql = f"SELECT {_RECORD} FROM cohorts WHERE id = {_newest('%(id)s')}"
         return next(iter(await self._database.read(CohortRecord, sql, {"user": user, "id": cohort_id})), None)
+
+    async def alike_batches(self, user: str, first_version: str, added: int) -> list[str]:
+        """The versions that added so many samples, under a key that does not tell which."""
+        values = {"user": user, "first": first_version, "added": added}
+        return [row["id"] for row in await self._database.run(_ALIKE_BATCHES, values)]
 
     async def digests(self, ids: list[str]) -> dict[str, str]:
         """Of some of a cohort's earlier versions, which may have been deleted."""
@@ -599,6 +629,17 @@ class Cohorts:
         values = {"user": user, "id": cohort_id, "name": name, "shared": shared, "revision": revision}
         rows = await (await lineage_of(self._database, user, cohort_id)).overtake(_CHANGE, values)
         return msgspec.convert(rows[0], CohortRecord) if rows else None
+
+    async def may_change(self, user: str, cohort_id: str, name: str | None, revision: int) -> bool:
+        """False if `change` would take this request for a late one. All its copies are then void."""
+        values = {"user": user, "id": cohort_id, "name": name, "revision": revision}
+        return bool(await self._database.run(ONE_AT_A_TIME + _VOID_IF_LATE + _IS_AT_REVISION, values))
+
+    async def refuse_change(self, user: str, cohort_id: str, revision: int) -> bool:
+        """Keeps all copies of a request from changing the cohort later. False if one may have changed it."""
+        return bool(
+            await self._database.run(_REFUSE_CHANGE, {"user": user, "id": cohort_id, "revision": revision})
+        )
 
     async def delete(
         self,

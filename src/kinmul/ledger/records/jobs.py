@@ -23,7 +23,7 @@ from kinmul.ledger.records.room import (
     store_too_small,
 )
 from kinmul.planning.plan import Plan
-from kinmul.protocol.models import TIMELINE_PAGE, State
+from kinmul.protocol.models import TIMELINE_PAGE, WITHDRAWN, State
 
 SEARCHED = 50_000  # jobs that one search looks at, so that it does not slow down as the ledger grows
 
@@ -435,8 +435,6 @@ class Jobs:
             {WITHIN_QUOTA} AS fits, {_COHORTS_HELD} AS there, {_KEY_TAKEN} AS key_taken,
             {LARGEST_BESIDE_COHORTS} AS largest, {TABLE_CAN_FIT} AS can_fit, {_WITHDRAWN} AS withdrawn"""
         [row] = await self._database.run(sql, values)
-        if row["withdrawn"]:
-            return Refused("bad-input", "this attempt was withdrawn; submit the job with another")
         if row["key_taken"]:
             return key_spent(values["key"])
         if not row["there"]:
@@ -447,6 +445,8 @@ class Jobs:
             return store_too_small(values["size"], row["largest"])
         if row["unfinished"] >= values["queued"]:
             return too_many(row["unfinished"])
+        if row["withdrawn"]:
+            return Refused("bad-input", WITHDRAWN)
         return Unavailable("there was no room for the job a moment ago, but now there is; submit it again")
 
 
