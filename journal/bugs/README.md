@@ -523,3 +523,5 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1052 | [A `.kin0` of `--new` has no mark of its own](N1052-a-list-of-new-pairs-has-no-mark.md) | a reviewing model |
 | N1053 | [`verify` refuses the PCA of a cohort that grew with `--align`](N1053-verify-aligns-a-grown-cohort-twice.md) | a testing model |
 | N1130 | [Three users together, or a flood of unknown tokens, keep others out of a coordinator](N1130-three-users-or-unknown-tokens-keep-others-out.md) | a reviewing model |
+| N1085 | [A refused naming, sharing, upload or submission is carried out later](N1085-a-refused-request-is-carried-out-later.md) | a testing model |
+| N1086 | [A batch that an earlier client appended is added again](N1086-a-batch-of-an-earlier-client-is-added-again.md) | a testing model |
