@@ -17,6 +17,7 @@ from urllib.request import getproxies
 import httpx
 from pydantic import BaseModel, TypeAdapter, ValidationError
 
+from kinmul import __version__
 from kinmul.client.transport.bulk import BulkTransport
 from kinmul.client.transport.lookout import Lookout
 from kinmul.client.transport.proxies import ByEnvironment
@@ -31,6 +32,7 @@ Asked = TypeVar("Asked", bound=models.RequestBody)
 TIMEOUT_S = 75.0  # outlasts a failover of the ledger, or the restart of a lone coordinator
 SILENCE_S = 30.0  # a connection that carries nothing for so long is given up
 MIN_HEDGE_DELAY_S = 0.4  # beyond a call's own work; a researcher may be a continent away
+_HEADERS = {"Content-Type": "application/json", "User-Agent": f"kinmul/{__version__}"}
 FAULTY_COORDINATOR = "try again, and tell the operator, since a coordinator's memory may be faulty"
 
 
@@ -172,7 +174,7 @@ class ServiceConnection:
         options: dict[str, Any] = {
             "content": body and body.model_dump_json(exclude_defaults=True),
             "params": {name: value for name, value in (query or {}).items() if value is not None},
-            "headers": {"Authorization": f"Bearer {self._token}", "Content-Type": "application/json"},
+            "headers": {"Authorization": f"Bearer {self._token}", **_HEADERS},
             "timeout": httpx.Timeout(SILENCE_S + 4 * work_s, connect=SILENCE_S),
         }
         options["headers"] |= headers or {}
