@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from functools import cache, partial
+from importlib.metadata import version
 from pathlib import Path
 from typing import Any, TypeVar, cast
 from urllib.parse import quote, urlsplit
@@ -17,7 +18,6 @@ from urllib.request import getproxies
 import httpx
 from pydantic import BaseModel, TypeAdapter, ValidationError
 
-from kinmul import __version__
 from kinmul.client.transport.bulk import BulkTransport
 from kinmul.client.transport.lookout import Lookout
 from kinmul.client.transport.proxies import ByEnvironment
@@ -32,7 +32,7 @@ Asked = TypeVar("Asked", bound=models.RequestBody)
 TIMEOUT_S = 75.0  # outlasts a failover of the ledger, or the restart of a lone coordinator
 SILENCE_S = 30.0  # a connection that carries nothing for so long is given up
 MIN_HEDGE_DELAY_S = 0.4  # beyond a call's own work; a researcher may be a continent away
-_HEADERS = {"Content-Type": "application/json", "User-Agent": f"kinmul/{__version__}"}
+_HEADERS = {"Content-Type": "application/json", "User-Agent": f"kinmul/{version('kinmul')}"}
 FAULTY_COORDINATOR = "try again, and tell the operator, since a coordinator's memory may be faulty"
 
 
