@@ -39,6 +39,8 @@ A search every minute leaves a gap, in which the primary may read a block that h
 | hold the tables in PostgreSQL's memory | Done for those of up to 32 MB, the most that a scan keeps. A million jobs take 4 GB. |
 | find a block that was filled again | Done, by its rows with two keys. The service then stops instead of answering wrongly for ever. |
 
+Erasing rewrites two tables with their indexes, which would destroy a lost block's witness on every replica. So a search comes first.
+
 ## False alarms
 
 One would stop a sound service, so we searched PostgreSQL 18 and 15 in a loop under inserts, deletions, vacuums, rewrites, checkpoints and kills. In 1,095 searches and 86 kills there was none.

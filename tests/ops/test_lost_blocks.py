@@ -10,7 +10,7 @@ import subprocess
 import psycopg
 import pytest
 
-from kinmul.bundled.postgres import blocks, commit_log, damage
+from kinmul.bundled.postgres import blocks, commit_log, damage, erasing
 from kinmul.bundled.postgres.server import Server, programs, unprivileged
 from kinmul.ledger import connect
 from kinmul.ledger.replicas import files, positions
@@ -162,6 +162,17 @@ def test_a_table_that_was_just_rewritten_accuses_nothing(server):
         connection.execute("VACUUM FULL t")
         (server.data / index).write_bytes(whole)  # as if it had crashed between emptying the two files
         assert not damage.examine(server)
+
+
+def test_a_table_that_has_lost_a_block_is_not_rewritten(server, monkeypatch):
+    monkeypatch.setattr(erasing.rewriting, "_WITH_SAMPLE_IDS", ["t"])
+    monkeypatch.setattr(erasing, "_LOG_SHARE", 0)
+    monkeypatch.setattr(erasing, "_REST_SHARE", -1)
+    server.ready.touch()
+    with connected(server):
+        write(server.data / files_of(server)[0], bytes(8192))
+        erasing._erase_if_due(server)
+        assert damage.examine_running(server)
 
 
 def test_a_blank_block_of_the_commit_log_is_missed(server):

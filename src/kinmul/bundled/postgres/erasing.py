@@ -2,9 +2,10 @@
 
 import time
 
+from kinmul.bundled.postgres import damage
 from kinmul.bundled.postgres.server import KEPT_SEGMENTS, Server
 from kinmul.ledger import connect
-from kinmul.ledger.replicas import rewriting
+from kinmul.ledger.replicas import files, rewriting
 from kinmul.supervision.polling import Poll
 
 # Of the period: between two rounds, and for the log to move on in one. A deletion is gone after 3/4.
@@ -26,7 +27,10 @@ def _erase_if_due(server: Server) -> None:
     if time.time() < stamp.stat().st_mtime + _REST_SHARE * period_s:
         return
     if rewriting.is_primary(config, node):
+        if damage.examine_running(server):  # a rewrite would take a lost block's rows from every replica
+            return
         rewriting.rewrite_sample_ids(config, node)
+        files.hold_in_memory(config, node)
         kept = KEPT_SEGMENTS if connect.is_replicated(config) else 0
         for _ in range(kept + 1):  # slowly, or a standby that is away for a moment would need a whole copy
             rewriting.end_segment(config, node)
