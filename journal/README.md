@@ -211,6 +211,7 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [Checking growth, views and deputies](checking-growth-views-and-deputies.md)
 - [Checking on thirty-two machines](checking-on-thirty-two-machines.md)
 - [Verdicts on the promises](verdicts-on-the-promises.md)
+- [The promises at full strength](the-promises-at-full-strength.md)
 
 ## The source and its tests
 

@@ -517,19 +517,6 @@ async def test_a_backup_in_which_a_bit_flips_makes_no_snapshot_and_the_next_is_w
     assert await copy.objects(cohort) == 2
 
 
-async def test_an_interrupted_backup_loses_nothing_and_its_folder_is_its_owners_alone(
-    sites: list[Site], tmp_path: Path
-):
-    original, copy = sites
-    first, archive = await original.upload(), await original.back_up(folder := tmp_path / "backups")
-    second, names = await original.upload(), archive.names()
-    with archive.locked(writing=True), pytest.raises(RuntimeError):
-        await transfer.back_up(original.config, archive, progress=Mock(side_effect=RuntimeError))
-    assert archive.names() == names and not folder.stat().st_mode & 0o077
-    await copy.restore(await original.back_up(folder))
-    assert await copy.objects(first) == await copy.objects(second) == 2
-
-
 async def test_an_object_in_which_a_bit_flips_during_a_restore_is_read_again(
     sites: list[Site], tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ):

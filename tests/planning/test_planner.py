@@ -160,3 +160,15 @@ def test_a_few_absent_workers_do_not_change_a_plan_that_still_fits(rows, columns
     workers = [msgspec.structs.replace(each, rate=1e12, link_bytes_s=120e6) for each in pool(110)]
     absent = [msgspec.structs.replace(each, live=False) for each in workers[:6]]
     assert planner.plan(request, absent + workers[6:]) == planner.plan(request, workers)
+
+
+@pytest.mark.parametrize("workers", [5, 6, 16, 40, 300, 600])
+def test_by_default_both_inputs_are_encoded_from_five_workers_on(workers):
+    for n, m in (9, 9), (9, 5000), (700, 300), (8000, 2000), (200_000, 60_000):
+        request = Request(
+            a=cohort(n, 60_000, 60_000),
+            b=cohort(m, 60_000, 60_000, "b"),
+            reducer=BY_KIND["table"](within=False),
+        )
+        plan = planner.plan(request, pool(workers, 1))
+        assert min(plan.p, plan.q) >= 2, (n, m)

@@ -131,7 +131,10 @@ def list_groups(context: typer.Context, everyone: Everyone = False, json: option
 
 @groups.command()
 def add(group: Group, members: Members, json: options.Json = False) -> None:
-    """Add users to a group of yours, which is made if need be. They get all that is shared with it."""
+    """Add users to a group of yours, which is made if need be. They get what is shared with it.
+
+    They get no result of a cohort that was closed to the group before.
+    """
     client = connect()
     group = group if ":" in group else f"{client.me().name}:{group}"
     had = {each.name: each.members for each in client.groups()}.get(group)

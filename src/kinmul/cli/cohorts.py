@@ -129,7 +129,7 @@ def unshare(which: Which, json: options.Json = False) -> None:
 
 @cohorts.command()
 def delete(which: Which, json: options.Json = False) -> None:
-    """Delete a cohort's genotypes from the service. A name means all its versions, and an ID only one."""
+    """Delete a cohort's genotypes. A name means all its versions that have no other, and an ID only one."""
     cohort = connect().cohort(which)
     cohort.delete()
     if which == cohort.id and cohort.info.previous_version:
