@@ -17,7 +17,7 @@ The challenges of the API and the gateways stay, since those ports stay plain on
 
 **The page.** A browser cannot put a challenge on a connection. We first thought of keeping the token in the tab, and signing each coordinator's run with it, so that the
 page would outlive a restart. But `up` moves a coordinator whose port is taken, and the impostor could then have the page sign the new run. A reload
-would also hand it the token. So the page signs one run when the user signs in, and forgets the token. The price is to sign in again after a restart, and
+would also hand it the token. So the page encrypts the token for one run when the user signs in, and forgets it. Our first pass was only a hash, which anybody with a backup could make (N1203). The price is to sign in again after a restart, and
 that a plain proxy on loopback must lead a page to one coordinator only.
 
 **The ledger** still relies on SCRAM alone ([N1200](bugs/N1200-the-bundled-ledger-speaks-no-tls.md)).

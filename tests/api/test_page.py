@@ -1,5 +1,6 @@
 """The web page in a real browser."""
 
+import hashlib
 import json
 import re
 import shutil
@@ -17,6 +18,7 @@ from benchmarks.biobank import Biobank, ids_of, planted
 from kinmul.analyses.storage import compress, compress_tile
 from kinmul.data.chunks import digest
 from kinmul.ledger import connect
+from kinmul.net import proof
 from kinmul.protocol import models
 from kinmul.protocol.bundles import pack
 from kinmul.store import keys
@@ -606,3 +608,15 @@ def test_nothing_that_the_page_sends_or_keeps_outlasts_its_coordinator(
     expect(page.locator("#trouble")).to_contain_text("has restarted; sign in again")
     sign_in(page, ann.token)
     expect(page.locator("main")).to_be_visible()
+
+
+def test_a_tokens_stored_hash_makes_no_pass(cluster: Cluster, ann: Caller):
+    """N1203: a backup has those hashes."""
+    hashed, run = proof.token_hash(ann.token), httpx.get(f"{cluster.url}/web/run", timeout=60).content
+
+    def answer(secret):
+        pad = hashlib.pbkdf2_hmac("sha256", hashed.encode(), run, 1, len(secret))
+        made = f"Bearer page.{hashed[:16]}{bytes(a ^ b for a, b in zip(pad, secret, strict=True)).hex()}"
+        return httpx.get(f"{cluster.url}/v1/me", headers={"Authorization": made}, timeout=60).status_code
+
+    assert [answer(ann.token.encode()), answer(hashed.encode()), answer(bytes(32))] == [200, 401, 401]

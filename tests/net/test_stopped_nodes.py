@@ -5,10 +5,12 @@ import contextlib
 import ssl
 from unittest.mock import Mock
 
+import httpx
 import pytest
 from msgspec.structs import replace
 from obstore.exceptions import GenericError
 
+from kinmul.bundled.ceph import bucket
 from kinmul.config import Node
 from kinmul.net import certificates, tls
 from kinmul.net.http import HttpClient, HttpServer, signature
@@ -53,6 +55,12 @@ async def test_at_a_stores_port(impostor):
     config = replace(CONFIG, nodes=(Node(name="store-0", role="store", host=HOST, port=impostor),))
     with pytest.raises(GenericError):
         await connect(config, config.store_urls[0]).put_async("private", SECRET)
+
+
+async def test_at_the_port_where_a_ceph_node_makes_its_bucket(impostor):
+    config = replace(CONFIG, nodes=(node := Node(name="store-0", role="store", host=HOST, port=impostor),))
+    with pytest.raises(httpx.ConnectError):
+        await asyncio.to_thread(bucket._put, config, node, "private", "a policy")
 
 
 async def test_a_worker_obeys_no_signed_request_that_comes_without_the_pools_certificate():

@@ -154,11 +154,10 @@ class World:
             if self.has_ledger and pairs.waits(node, self._report(n), peers, others):
                 return
             if self.has_ledger and pairs.third_is_missing(others):
-                version = max(self.machines[m].version for m in self.up())
+                [third] = set(ALL) - set(self.up())
+                version = pairs.absence_of(NODES[third], {node: self._report(n), **others})
                 for m in self.up():
-                    absent = (
-                        at or version * (k not in self.up()) for k, at in enumerate(self.machines[m].absent)
-                    )
+                    (absent := list(self.machines[m].absent))[third] = version or self.confirmed
                     self._change(m, absent=tuple(absent))
                 self._change(n, phase=JOINED, seal=None)
             elif own.seal and not any(any(self.machines[m].absent) for m in self.up()):

@@ -9,7 +9,9 @@ and not one that a stranger runs on the caller's machine.
 import hashlib
 import hmac
 import ipaddress
+import operator
 import os
+import re
 import secrets
 import socket
 from abc import ABC, abstractmethod
@@ -27,7 +29,7 @@ from kinmul.net import owners
 Address = tuple[str, int]
 
 ID_DIGITS = 16  # of a token's hash, which name it in a challenge; the other 192 bits stay secret
-PASS_PREFIX = "page."
+PAGE_PASS = re.compile(rf"page\.(\w{{{ID_DIGITS}}})((?:[0-9a-f]{{2}}){{1,1000}})")  # the ID, and the token
 ROOT = "kinmul_root"  # a request's extension: the path under which a proxy has put the service
 PROOF_HEADER = "Kinmul-Proof"  # of a gateway's answer to a HEAD of an upload's URL
 _LONGEST_ANSWER = 1 << 16
@@ -70,12 +72,14 @@ def token_hash(token: str) -> str:
     return hashlib.sha256(token.encode()).hexdigest()
 
 
-def page_pass(hashed: str, run: str) -> str:
-    """What the web page sends in place of a token. Only the coordinator's process that drew `run` takes it.
+def unsealed(sealed: bytes, hashed: str, run: str) -> str:
+    """The token in a web page's pass, if that was made for the coordinator's process which drew `run`.
 
-    A browser cannot put a challenge on its connections. `coordinator/web/api.js` makes the same.
+    A browser cannot put a challenge on its connections, so `coordinator/web/api.js` encrypts the token. It
+    takes the token to make a pass, and its hash to open one.
     """
-    return f"{PASS_PREFIX}{hashed[:ID_DIGITS]}{token_hash(f'{hashed} {run}')}"
+    pad = hashlib.pbkdf2_hmac("sha256", hashed.encode(), run.encode(), 1, len(sealed))
+    return bytes(map(operator.xor, sealed, pad)).decode(errors="replace")
 
 
 def answer(hashed: str, asked: Challenge, client: Sequence[Any], server: Sequence[Any]) -> bytes:

@@ -189,7 +189,8 @@ class Supervisor:
         if pairs.third_is_missing(others) and not OVERRIDE.exists():
             [third], [second] = set(self._peers) - set(others), others.values()
             log.warning("going on without %s, since the ledger's last mark is here", third.name)
-            self._absences.add(third.name, max(self._version, second.monitor_version))
+            earlier = pairs.absence_of(third, {self._node: self._report(), **others})
+            self._absences.add(third.name, earlier or max(self._version, second.monitor_version))
             self._in_doubt, self._caught_up = False, True
         elif self._absences.versions or any(report.absent for report in others.values()):
             self._in_doubt = True

@@ -99,7 +99,7 @@ class Absences:
             self.versions = msgspec.json.decode(file.read_bytes(), type=dict[str, int])
 
     def add(self, name: str, version: int) -> None:
-        self._save({name: version} | self.versions)
+        self._save(self.versions | {name: version})
 
     def follow(self, own: Report, seen: Reports) -> None:
         """Takes over a record that the other has just made, and drops that of a node which is back."""

@@ -104,7 +104,7 @@ class RequestGate:
         self._turns: dict[tuple[Queue, str], asyncio.Semaphore] = {}
         self._last_holders: dict[str, str] = {}  # by a token's hash; it grants nothing but a place in a queue
         self._hashes: dict[str, str] = {}  # by their first digits, for challenges
-        self._run = secrets.token_hex(16)  # see `proof.page_pass`
+        self._run = secrets.token_hex(16)  # see `proof.unsealed`
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         began, status = time.monotonic(), 0
@@ -199,10 +199,11 @@ class RequestGate:
 
     async def _hash_behind(self, offered: str) -> str:
         """The hash of a token, or of the one that a page's pass stands for."""
-        if not offered.startswith(proof.PASS_PREFIX):
+        if not (parts := proof.PAGE_PASS.fullmatch(offered)):
             return token_hash(offered)
-        hashed = await self._hash_of(offered.removeprefix(proof.PASS_PREFIX)[: proof.ID_DIGITS])
-        if not hmac.compare_digest(offered.encode(), proof.page_pass(hashed, self._run).encode()):
+        hashed = await self._hash_of(parts[1])
+        token = proof.unsealed(bytes.fromhex(parts[2]), hashed, self._run)
+        if not hmac.compare_digest(token_hash(token), hashed):
             raise Refused("unauthorized", "the coordinator has restarted; sign in again")
         return hashed
 

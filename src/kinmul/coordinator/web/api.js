@@ -9,17 +9,18 @@ export class Problem extends Error {
 
 const NOT_PLAIN = /[^ -~]/;
 
-async function sha256(text) {
-  const digest = await crypto.subtle.digest("SHA-256", new TextEncoder().encode(text));
-  return Array.from(new Uint8Array(digest), (byte) => byte.toString(16).padStart(2, "0")).join("");
-}
+const bytesOf = (text) => new TextEncoder().encode(text);
+const hex = (bytes) => Array.from(new Uint8Array(bytes), (byte) => byte.toString(16).padStart(2, "0")).join("");
 
 // On loopback without TLS, any account can take a stopped coordinator's port. So the token is neither sent nor
-// kept there. In its place goes a pass that ends with the coordinator's process: see `page_pass` in net/proof.py.
+// kept there. In its place goes a pass that ends with the coordinator's process: see `unsealed` in net/proof.py.
 export async function credentialFor(token) {
-  if (location.protocol === "https:" || !isSecureContext || NOT_PLAIN.test(token)) return token;
-  const [hashed, answer] = [await sha256(token), await fetch("web/run", { signal: AbortSignal.timeout(15_000) })];
-  return `page.${hashed.slice(0, 16)}${await sha256(`${hashed} ${await answer.text()}`)}`;
+  if (location.protocol === "https:" || !isSecureContext || !token || NOT_PLAIN.test(token)) return token;
+  const hashed = hex(await crypto.subtle.digest("SHA-256", bytesOf(token)));
+  const run = await (await fetch("web/run", { signal: AbortSignal.timeout(15_000) })).arrayBuffer();
+  const key = await crypto.subtle.importKey("raw", bytesOf(hashed), "PBKDF2", false, ["deriveBits"]);
+  const pad = await crypto.subtle.deriveBits({ name: "PBKDF2", hash: "SHA-256", salt: run, iterations: 1 }, key, 8 * token.length);
+  return `page.${hashed.slice(0, 16)}${hex(new Uint8Array(pad).map((byte, at) => byte ^ token.charCodeAt(at)))}`;
 }
 
 async function send(path, body, method, patience) {
