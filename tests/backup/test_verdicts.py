@@ -17,7 +17,7 @@ from kinmul.ledger.fairness import on_behalf_of
 from kinmul.ops import doctor
 from kinmul.ops.backup import transfer
 from kinmul.store import keys
-from kinmul.store.client import Missing, Store
+from kinmul.store.client import GivenUp, Missing, Store
 from tests.backup.test_claims import CHUNK, Site, buckets, sites  # noqa: F401 (fixtures)
 from tests.ledger.conftest import server  # noqa: F401 (a fixture)
 
@@ -74,6 +74,14 @@ async def test_a_chunk_that_only_the_wrong_disk_lacked_is_not_lost(site: Site):
 
     store.get_chunk = miss_once
     assert not await scrub_all(site, store) and not misses
+
+
+async def test_an_append_calls_no_cohort_damaged_after_one_miss_or_while_it_is_out_of_reach(site: Site):
+    cohort, store = await site.upload(), site.store
+    store.get_chunk = AsyncMock(side_effect=[Missing("by an old disk"), Mock(packed=CHUNK), GivenUp("500")])
+    assert await growing._read(site.desk.ledger, store, cohort, chunks.digest(CHUNK)) == CHUNK
+    with pytest.raises(Unavailable, match="out of reach"):
+        await growing._read(site.desk.ledger, store, cohort, chunks.digest(CHUNK))
 
 
 async def test_a_cohort_that_a_job_finds_rotten_is_scrubbed_at_once(site: Site):

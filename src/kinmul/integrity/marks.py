@@ -243,7 +243,8 @@ async def _store_lacks(ledger: Marks, at: Position, held: list[Mark]) -> str:
     return (
         f"{_STORE_IS_BEHIND}, as on an old or a new disk: it lacks what was stored from "
         f"{_when(since)} to {_when(at.stored)}, which may be all of {_some(cohorts, 'cohorts')} and "
-        f"{_some(tables, 'tables')}. Nothing is answered or deleted. Put the store's newest disk {REMEDY}"
+        f"{_some(tables, 'tables')}, and whatever older ones were copied, archived or repaired then. "
+        f"Nothing is answered or deleted. Put the store's newest disk {REMEDY}"
     )
 
 

@@ -109,10 +109,10 @@ async def get_seam(upload_id: Reference, user: Caller, service: Served) -> model
     await service.ledger.cohorts.record_read(user.name, base.id)
     if growing.seam_rows(base):
         await views.store_chunks(service, user.name, base, slice(-1, None))
-    seam, first = await growing.read_seam(service.store, base), None
+    seam, first = await growing.read_seam(service.ledger, service.store, base), None
     if upload.state == "ready":
         grown = await find_cohort(service, user.name, upload.id)
-        first = await growing.first_new_chunk(service.store, base, grown.facts)
+        first = await growing.first_new_chunk(service.ledger, service.store, base, grown.facts)
     return models.Seam(packed=base64.b64encode(seam).decode(), first_chunk=first)
 
 
@@ -536,7 +536,7 @@ async def _append(
         )
         await growing.require_sound(service.ledger, base)
         await views.make_real(service, user, base)  # only now that the batch is accepted
-        facts = await growing.grow(service.store, base, upload, asked.digests)
+        facts = await growing.grow(service.ledger, service.store, base, upload, asked.digests)
         await marks.mark(service.ledger.marks, service.store)
         first_chunk = asked.digests[0] if facts.stored_under(0) == facts.id else None
         if cohort := await cohorts.append(user, base.id, facts, joined, _batch_digest(asked), first_chunk):

@@ -5,12 +5,13 @@ The upload has the *seam*, which is the rows of the base's last chunk if that is
 
 from kinmul.data import chunk_counts, chunks
 from kinmul.errors import Corrupt, Refused, Unavailable
+from kinmul.integrity import bucket
 from kinmul.ledger import Ledger
 from kinmul.ledger.records.cohorts import OUT_OF_REACH
 from kinmul.planning.plan import CohortFacts, Version
 from kinmul.protocol.models import SEND_AGAIN
 from kinmul.store import keys
-from kinmul.store.client import Store
+from kinmul.store.client import GivenUp, Store
 
 MOST_BATCHES = 4096  # every plan lists them, in 35 bytes each
 
@@ -19,13 +20,13 @@ def seam_rows(base: CohortFacts) -> int:
     return base.samples % chunks.chunk_rows(base.markers)
 
 
-async def read_seam(store: Store, base: CohortFacts) -> bytes:
-    return (await _split(store, base))[1] if seam_rows(base) else b""
+async def read_seam(ledger: Ledger, store: Store, base: CohortFacts) -> bytes:
+    return (await _split(ledger, store, base))[1] if seam_rows(base) else b""
 
 
-async def first_new_chunk(store: Store, base: CohortFacts, grown: CohortFacts) -> str:
+async def first_new_chunk(ledger: Ledger, store: Store, base: CohortFacts, grown: CohortFacts) -> str:
     """The digest of the chunk that begins with the seam."""
-    digests = chunks.read_index(await _read(store, grown.id, grown.digest))
+    digests = chunks.read_index(await _read(ledger, store, grown.id, grown.digest))
     return digests[base.samples // chunks.chunk_rows(base.markers)]
 
 
@@ -40,12 +41,14 @@ async def require_sound(ledger: Ledger, base: CohortFacts) -> None:
     )
 
 
-async def grow(store: Store, base: CohortFacts, upload: CohortFacts, digests: list[str]) -> CohortFacts:
+async def grow(
+    ledger: Ledger, store: Store, base: CohortFacts, upload: CohortFacts, digests: list[str]
+) -> CohortFacts:
     """Stores the new version's index. `upload` has been confirmed with these digests."""
-    shared, seam = await _split(store, base)
+    shared, seam = await _split(ledger, store, base)
     counted_twice = 0
     if seam:
-        if (await _read(store, upload.id, digests[0]))[: len(seam)] != seam:
+        if (await _read(ledger, store, upload.id, digests[0]))[: len(seam)] != seam:
             raise Refused("bad-input", f"the chunks do not begin with the upload's seam; {SEND_AGAIN}")
         counted_twice = chunk_counts.count(seam, base.markers, chunks.digest(seam)).missing
     whole = base.samples - seam_rows(base) + upload.samples, base.markers, shared + digests
@@ -62,15 +65,23 @@ async def grow(store: Store, base: CohortFacts, upload: CohortFacts, digests: li
     )
 
 
-async def _split(store: Store, base: CohortFacts) -> tuple[list[str], bytes]:
+async def _split(ledger: Ledger, store: Store, base: CohortFacts) -> tuple[list[str], bytes]:
     """The digests of its full chunks, and its seam."""
-    digests = chunks.read_index(await _read(store, base.id, base.digest))
-    return (digests[:-1], await _read(store, base.id, digests[-1])) if seam_rows(base) else (digests, b"")
+    digests = chunks.read_index(await _read(ledger, store, base.id, base.digest))
+    return (
+        (digests[:-1], await _read(ledger, store, base.id, digests[-1]))
+        if seam_rows(base)
+        else (digests, b"")
+    )
 
 
-async def _read(store: Store, cohort_id: str, digest: str) -> bytes:
+async def _read(ledger: Ledger, store: Store, cohort_id: str, digest: str) -> bytes:
     try:
-        return bytes((await store.get_chunk(keys.cohort_chunk(cohort_id, digest), digest)).packed)
+        return bytes((await bucket.read_chunk(ledger, store, keys.cohort_chunk(cohort_id, digest))).packed)
+    except GivenUp as error:
+        raise Unavailable(
+            f"nothing was appended, since cohort {cohort_id} is out of reach: {error}"
+        ) from None
     except Corrupt as error:
         raise Refused(
             "bad-input",
