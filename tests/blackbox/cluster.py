@@ -236,7 +236,8 @@ class Cluster:
         )
 
     def url_of(self, node):
-        return f"{self.url.partition(':')[0]}://127.0.0.1:{node.ports[0]}"
+        scheme = "https" if node.role in ("store", "worker") else self.url.partition(":")[0]
+        return f"{scheme}://127.0.0.1:{node.ports[0]}"
 
     def role(self, *roles):
         return [node for node in self.nodes if node.role in roles]
