@@ -33,6 +33,7 @@ from tests.examples.test_examples import run as run_example
 from tests.gateway.test_reading import tile_files
 from tests.genotypes.writers import study, write
 from tests.pc_relate.plain import BOUND, families, founders, kinships, planted
+from tests.pc_relate.test_missing_calls import two_platforms
 from tests.steps.local import exact_components
 from tests.waiting import wait_until
 from tests.worker.test_drills import left_to_the_culprit, restart, unheld
@@ -258,6 +259,14 @@ def test_relatives_in_a_given_training_set_do_not_become_components(client, coun
     assert "did not train (2)" in str(said[0].message)
 
 
+def test_the_samples_of_a_smaller_array_train_too(client):
+    rows = np.arange(200)
+    pairs = related(client, calls := two_platforms(rows >= 170, rows % 10 > 0))
+    assert pairs.read()[["row", "column"]].tolist() == [(180, 200)]
+    assert pcs.used_by(pairs)[:, 0].sum() > 190
+    assert_as_in_float64(pairs, calls)
+
+
 def test_chance_pairs_cost_no_place_in_the_training_set_and_are_named_in_an_unrelated_set(client):
     calls = np.random.default_rng(0).binomial(2, 0.3, (80, 20_000))
     calls[:40, 10_050:] = calls[40:, :9950] = 3
@@ -266,7 +275,7 @@ def test_chance_pairs_cost_no_place_in_the_training_set_and_are_named_in_an_unre
     with pytest.warns(UserWarning, match="may be chance") as said:
         kept = client.job(king["value"]).result().unrelated()
     assert f"({80 - len(kept)})" in str(said[0].message)
-    calls[:, 2000:] = 3
+    calls[:, 500:] = 3
     with pytest.raises(kinmul.Refused, match="80 samples have too few calls"):
         related(client, calls)
 

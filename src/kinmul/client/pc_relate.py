@@ -284,7 +284,8 @@ class _Stages:
     def _without_relatives(self, among: NDArray[np.integer], *, given: bool) -> NDArray[np.integer]:
         cutoff = _training_cutoff(self.cohort.shape[1], given=given)
         pairs = self._run([], self.computing, reducer="kinship", minimum=cutoff)
-        poor = [] if given else [each.row for each in pairs.poorly_called(cutoff)]
+        # A sample trains if its close relatives would have shown, or a smaller array's would all be left out.
+        poor = [] if given else [each.row for each in pairs.poorly_called(max(cutoff, SECOND_DEGREE))]
         if poor and len(among := np.setdiff1d(among, poor)) < 2:
             raise Refused(
                 "bad-input",
