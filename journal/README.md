@@ -105,6 +105,7 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [Lookups in a resident panel](lookups-in-a-resident-panel.md)
 - [Cohorts that grow](cohorts-that-grow.md)
 - [One cohort, many versions](one-cohort-many-versions.md)
+- [A model of stored cohorts](a-model-of-stored-cohorts.md)
 - [Reusing an earlier result](reusing-an-earlier-result.md)
 
 ## Planning and scheduling a job

@@ -11,3 +11,5 @@ Status: fixed. Found by a testing model.
 **Cost.** The ledger's jobs have one more column and trigger. If both versions have made tiles of one list, a tile of this version's that has such a tie cannot be repaired.
 
 **Test.** The second test in `ledger/test_earlier_pairs.py`, which failed without the trigger.
+
+**Since then.** Migration 240 renamed the table into which that coordinator's every commit inserts, so it can no longer add a tile. 68a95578 therefore dropped the trigger, and its test with it (T-f). Two tests in the same file take its place: that insertion fails, and a list of this version's is reused.

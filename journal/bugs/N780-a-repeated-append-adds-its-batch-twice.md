@@ -8,6 +8,6 @@ Status: fixed. Found by a testing model.
 
 **Fix.** The default key is the digest of the batch's calls and sample IDs, with the cohort's first ID. A repeat returns the version that has the batch, and says so.
 
-**Cost.** The batch is read once more. A batch that was appended under another key, or by an earlier client, is still recognised only by its IDs.
+**Cost.** The batch is read once more. [N1086](N1086-a-batch-of-an-earlier-client-is-added-again.md) added the batches of other keys.
 
 **Test.** `tests/growing/test_appending.py`, `test_a_repeated_append_adds_nothing...`.

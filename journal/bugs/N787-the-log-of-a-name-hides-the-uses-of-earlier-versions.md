@@ -6,6 +6,6 @@ Status: fixed. Found by a reviewing model.
 
 **Cause.** The command turned the name into the newest ID.
 
-**Fix.** The log takes `all_versions`, which the command gives for a name, and the page always. A deleted version whose row has been forgotten is listed only under its ID, and in the whole log.
+**Fix.** The log takes `all_versions`, which the command gives for a name, and the page always. [N1082](N1082-the-log-of-a-name-omits-collected-versions.md) added the versions that have been collected.
 
 **Test.** `tests/growing/test_appending.py`, `test_the_commands_for_sharing_and_the_log_mean_all_versions`.
