@@ -6,7 +6,7 @@ Status: fixed. Found by a testing model.
 
 **Cause.** These refusals left no trace, so a copy of the request was judged afresh. Only the client withdrew a submission, and only if it knew of a copy.
 
-**Fix.** Before the service refuses such a request, it voids all its copies: a share's key is overtaken, a change's revision is noted, an upload's key is spent, and a submission's attempt is withdrawn. If a copy was quicker, it answers as that one did. A caller who still waits asks again. The second copy of a deletion finds the first in the audit log. An upload for which room has just come free is tried again, where it was told that the store was full.
+**Fix.** Before the service refuses such a request, it voids all its copies: a share's key is overtaken, a change's revision is noted, an upload's key is spent, and a submission's attempt is withdrawn. If a copy was quicker, it answers as that one did. A caller who still waits asks again. A share or a new member that the ledger refuses voids its key too, since a copy would have reported a success. The second copy of a deletion finds the first in the audit log. An upload for which room has just come free is tried again, where it was told that the store was full.
 
 Withdrawing in the client would have missed proxies and other clients. Raising the revision at once would have made the refusal a visible change.
 

@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from kinmul.errors import Refused
+from kinmul.ledger.access.users import User
 from kinmul.ledger.records.cohorts import PackedLabels
 from kinmul.planning.plan import ViewOf
 from kinmul.protocol.models import OVERTAKEN
@@ -77,6 +78,16 @@ async def test_both_copies_of_a_deletion_say_that_it_was_done(desk, ledger):
     for user, found in ("bob", False), ("ann", True), ("ann", True), ("bob", False):
         assert await ledger.cohorts.delete(user, cohort.id, key=key) == found
     assert not await ledger.cohorts.delete("ann", cohort.id, key=await ledger.users.issue_key())
+
+
+@pytest.mark.parametrize("deed", ["share", "add_member"])
+async def test_a_copy_of_a_refused_change_does_not_say_that_it_was_made(desk, ledger, deed):
+    subject = (await desk.cohort()).id if deed == "share" else "ann:lab"
+    request = "ann", subject, "cy", await ledger.users.issue_key()
+    for refusal in ("'cy'", OVERTAKEN):
+        with pytest.raises(Refused, match=refusal):
+            await getattr(ledger.sharing, deed)(*request)
+        await ledger.users.add(User("cy", False), "cy")
 
 
 async def test_an_upload_that_was_resumed_is_not_abandoned_by_an_earlier_run(ledger):

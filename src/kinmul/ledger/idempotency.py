@@ -79,6 +79,13 @@ async def is_void(database: Database, sender: str, thing: str, key: str | None) 
     return bool(await database.run(sql, {"slot": slot_of(sender, thing), "turn": _turn_of(key), "key": key}))
 
 
+async def void(database: Database, sender: str, thing: str, key: str | None) -> None:
+    """For a change that has used its key and was refused. A copy would otherwise say that it was made."""
+    if _turn_of(key) is not None:
+        sql = overtake([slot_of(sender, thing)]) + "DELETE FROM idempotency_keys WHERE key = %(key)s"
+        await database.run(sql, {"key": key})
+
+
 def _turn_of(key: str | None) -> int | None:
     found = _TURN.match((key or "").rpartition("\n")[2])  # its user's name may stand before it
     return int(found[1]) if found else None

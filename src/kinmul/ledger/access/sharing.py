@@ -9,7 +9,7 @@ import msgspec
 from kinmul.errors import Refused
 from kinmul.ledger.access.audit import LOG
 from kinmul.ledger.database import Database
-from kinmul.ledger.idempotency import FRESH, IS_FRESH, asked_by, change, is_void, overtake, slot_of
+from kinmul.ledger.idempotency import FRESH, IS_FRESH, asked_by, change, is_void, overtake, slot_of, void
 from kinmul.ledger.lineage import lineage_of, ready_versions, versions_of
 
 GROUPS_PER_USER = 100
@@ -244,6 +244,8 @@ class Sharing:
         since = _made(recipient) if ":" in recipient else None
         lineage = await lineage_of(self._database, user, subject)
         for row in await lineage.change(_SHARE, values, since):
+            if row["withheld"] or not row["known"]:
+                await void(self._database, user, lineage.first, values["key"])
             if not row["known"]:
                 raise Refused(
                     "not-found",
@@ -287,6 +289,8 @@ class Sharing:
         await self._end_shares_if_deleted(user, group)
         sql = IN_TURN + overtake([_made(group)], _IS_NEW) + _END_ALL_SHARES + _ADD_MEMBER
         [row] = await change(self._database, user, group, sql, values)
+        if not (row["known"] and row["has_room"]):
+            await void(self._database, user, group, values["key"])
         if not row["known"]:
             raise Refused("not-found", f"there is no user {member!r}; an administrator can add them")
         if not row["has_room"]:
