@@ -24,7 +24,22 @@ ZARR_METADATA = "zarr.json"
 GZIP_LEVEL = 1
 _SYNCS = 16  # files that are synced at once
 _MOST_LINKS = 40  # that Linux follows
-_MATRIX_PARTS = (".grm.bin", ".grm.N.bin", ".grm.sp", ".grm.txt", ".grm.txt.gz", ".grm.id", ".grm.json")
+_RESULT_PARTS = (
+    ".grm.bin",
+    ".grm.N.bin",
+    ".grm.sp",
+    ".grm.txt",
+    ".grm.txt.gz",
+    ".grm.id",
+    ".grm.json",
+    ".grm.mtx",
+    ".grm.mtx.sampleIDs.txt",
+    ".pcs",
+    ".eigenvec",
+    ".eigenval",
+    ".loadings",
+    ".eigenvec.json",
+)
 
 
 def check_destination(path: Path) -> None:
@@ -74,7 +89,7 @@ def check_text(path: Path) -> None:
     check_file(path)
     for each in (path, sidecar(path)):
         of_a_table = each.name.endswith(".npy.json")
-        if each.exists() and (of_a_table or each.name.endswith(_MATRIX_PARTS)):
+        if each.exists() and (of_a_table or each.name.endswith(_RESULT_PARTS)):
             raise Refused("bad-input", f"{each} belongs to another result; choose another name for {path}")
 
 
