@@ -530,3 +530,4 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1203 | [A token's hash, as a backup has it, was enough to sign in](N1203-a-stored-hash-signs-in.md) | a testing model |
 | N1169 | [An append calls a cohort damaged after one miss](N1169-an-append-calls-a-cohort-damaged-after-one-miss.md) | a reviewing model |
 | N1054 | [PC-Relate lists strangers if most samples are of a smaller array](N1054-a-smaller-array-does-not-train.md) | simulation |
+| N1055 | [A list can replace a part of SAIGE's matrix, or of saved components](N1055-a-list-replaces-saiges-ids.md) | a reviewing model |
