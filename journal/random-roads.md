@@ -40,3 +40,6 @@ N1003, N1005, N1007, and that the first fix of N1000 was too lenient.
 
 The reference was wrong twice. It tested X for Hardy-Weinberg equilibrium without any sexes, and it left the training samples' call rates out of the loadings.
 One refusal was right: a line with a FID is ambiguous if two cohorts have its IID and one has no families.
+
+The seeds below 360 were run before the fix of N1007, and only 211 failed. After it, 974 seeds were run, up to 1,272, and none gave a wrong answer.
+Two were refused, 638 and 738, since the tests' own writer had left chunks out of a Zarr folder.

@@ -135,4 +135,7 @@ def _vcz(data, path):
         "variant_position": [marker.position for marker in data.markers],
         "variant_allele": [[m.other, *m.counted.split(","), ""][:3] for m in data.markers],
     }.items():
-        group.create_array(name, data=np.array(values))
+        # Of many markers, the empty third alleles may get a chunk of their own, which must not seem lost.
+        group.create_array(
+            name, data=np.array(values), config={"write_empty_chunks": name == "variant_allele"}
+        )
