@@ -7,7 +7,7 @@ Status: fixed. Found by a testing model.
 **Cause.** Nothing in the ledger's node read that period.
 
 **Fix.** Twice in a period, the primary rewrites the two tables that hold IDs, and then ends enough segments of the log for all older ones to be removed.
-Segments are no longer recycled. A plain `VACUUM` takes no lock, but leaves a dead row's bytes in its page. A key for each cohort would leave
+A testing model found IDs in the planner's statistics too, so those go as well. Segments are no longer recycled. A plain `VACUUM` takes no lock, but leaves a dead row's bytes in its page. A key for each cohort would leave
 only a tiny table to rewrite, but changes the stored format.
 
 **Cost.** Requests about cohorts wait while their table is copied, by default twice a day. A replica that is away for over a quarter of the period

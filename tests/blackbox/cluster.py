@@ -100,6 +100,13 @@ class Node:
         self.keep_logs()
         disks.clear(self.dir)
 
+    def damage_disk(self):
+        """Leaves all its files empty, as a power cut does to a copy that was not synced."""
+        self.keep_logs()
+        for file in (self.dir / "data").rglob("*"):
+            if file.is_file():
+                file.write_bytes(b"")
+
     def copy_disk(self):
         """The node must be down or paused. The copy is what `put_back_old_disk` will give it."""
         disks.copy(self.dir, self.old_disk, sync=False)  # that disk never loses its power

@@ -70,8 +70,8 @@ class Faults:
 
     @contextmanager
     def fault(self, node, how, **environment):
-        """`how` is pause, cut, cut:ROLE, cut:NODE, full, hang, or kill, stop, power, empty or old with a
-        restart.
+        """`how` is pause, cut, cut:ROLE, cut:NODE, full, hang, or kill, stop, power, empty, old or damaged
+        with a restart.
         """
         self.restart_if_exited(node)
         began, network = self.record.now(), self.cluster.network
@@ -99,6 +99,8 @@ class Faults:
             node.terminate() if how == "stop" else node.kill()
             if how in ("empty", "old"):
                 node.empty_disk() if how == "empty" else node.put_back_old_disk()
+            elif how == "damaged":
+                node.damage_disk()
             elif self.may_lose_disk(node) and node.dir.exists() and self.random.random() < 0.4:
                 node.copy_disk()
         try:
@@ -150,7 +152,8 @@ class Faults:
     def choose(self, node):
         others = [other for other in self.cluster.role(*TALKS_TO[node.role]) if other is not node]
         cuts = [*sorted({f"cut:{other.role}" for other in others}), f"cut:{self.random.choice(others).name}"]
-        disks = ["empty", "old"] * (self.may_lose_disk(node) and self.all_ready(node.role))
+        disks = ["empty", "old", *["damaged"] * (node.role == "store")]
+        disks *= self.may_lose_disk(node) and self.all_ready(node.role)
         sick = ["full", "hang", "power"] * bool(node.disk)
         return self.random.choice(["kill", "stop", "pause", "pause", "cut", *cuts, *disks, *sick])
 

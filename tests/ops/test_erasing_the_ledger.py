@@ -23,7 +23,8 @@ def test_deleted_rows_leave_the_ledgers_files(tmp_path, replicas):
     config = configure.with_settings(configuration(replicas), ["policy.erase_within_s=10"])
     with running(config, tmp_path) as ledgers:
         for table, name in IDS.items():
-            ledgers.ask(f"CREATE TABLE {table} AS SELECT unnest(ARRAY['{name}', 'KEPT']) AS iid")
+            ledgers.ask(f"CREATE TABLE {table} AS SELECT unnest(ARRAY['{name}', 'KEPT'])::bytea AS iid")
+            ledgers.ask(f"ANALYZE {table}")
         until("all to have them", lambda: len(nodes_with(IDS["id_blocks"])) == replicas)
         for table in IDS:
             ledgers.ask(f"DELETE FROM {table} WHERE iid <> 'KEPT'")

@@ -196,6 +196,17 @@ async def test_a_node_with_damaged_files_heals_itself_after_a_power_cut(stores: 
     assert await unreadable(store, objects) == []
 
 
+async def test_so_does_one_whose_files_are_all_empty(tmp_path: Path) -> None:
+    """N1205."""
+    with Stores.of(tmp_path, 3, "store.capacity_bytes=1e9") as stores:
+        objects = await fill(Store(stores.config), "before", 20)
+        stores.kill(*stores.names)
+        for file in filter(Path.is_file, (tmp_path / "store-1/data").rglob("*")):
+            os.truncate(file, 0)
+        stores.start(*stores.names)
+        assert short_of_copies(stores, objects) == set()
+
+
 @pytest.mark.parametrize("remedy", ["an empty folder", "start-anyway"])
 async def test_a_store_goes_on_after_a_crash_of_all_nodes_that_one_disk_did_not_survive(
     stores: Stores, remedy: str

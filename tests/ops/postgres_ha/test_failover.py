@@ -190,3 +190,16 @@ def test_a_primary_that_died_while_sending_its_first_segment_is_replaced(ledgers
     assert not any("PANIC" in ledgers.said(node, "patroni") for node in standbys)
     ledgers.revive()
     assert not ledgers.lost()
+
+
+def test_a_primary_whose_supervisor_gets_no_processor_is_replaced_and_loses_nothing(ledgers: Ledgers) -> None:
+    """N1204."""
+    primary, *_ = ledgers.roles()
+    with ledgers.under_load():
+        ledgers.processes[primary].send_signal(signal.SIGSTOP)
+        until("another to lead", lambda: patroni.leader(ledgers.etcd()) not in (None, primary.name))
+        ledgers.write(20)
+        ledgers.wake(primary)
+        ledgers.write(20)
+    ledgers.await_whole()
+    assert not ledgers.lost()

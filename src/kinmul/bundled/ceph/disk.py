@@ -237,7 +237,9 @@ def _cut_out(free: _Free, file: Path) -> None:
 
 
 def _number_in(file: Path) -> int:
-    return int(file.read_text()) if file.exists() else 0
+    with contextlib.suppress(FileNotFoundError, ValueError):
+        return int(file.read_text())
+    return 0
 
 
 def _for_objects(size: int) -> int:

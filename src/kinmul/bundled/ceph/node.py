@@ -125,7 +125,11 @@ class Supervisor:
         if self._empty:
             self._wait(lambda: not has_monitor(self._node) or self._report().votes)
             self._insist(lambda: self._disk.format_osd(self._ceph))
-        self._disk.grow(self._ceph)
+        try:
+            self._disk.grow(self._ceph)
+        except CommandFailed:  # a file that was cut short also looks like a capacity that was raised
+            self._examine("osd")
+            raise
         if self._in_doubt:
             self._settle_the_doubt()
         self._ceph.start("osd")

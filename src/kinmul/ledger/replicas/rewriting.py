@@ -9,7 +9,10 @@ from kinmul.config import Config, Node
 from kinmul.errors import Unavailable
 from kinmul.ledger import connect
 
-_WITH_SAMPLE_IDS = "cohorts", "id_blocks"
+_WITH_SAMPLE_IDS = "cohorts", "id_blocks", "pg_statistic"
+# ANALYZE keeps some short values of each column. No plan depends on those of the packed ones.
+_DROP_STATISTICS = """DELETE FROM pg_statistic USING pg_attribute
+    WHERE (attrelid, attnum) = (starelid, staattnum) AND atttypid = 'bytea'::regtype"""
 # Requests queue behind a statement that waits for a table, so it gives way to a long reader such as a backup.
 _OPTIONS = "-c lock_timeout=500ms"
 _HAS_OLD_READER = """SELECT EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'client backend'
@@ -18,6 +21,7 @@ _HAS_OLD_READER = """SELECT EXISTS (SELECT FROM pg_stat_activity WHERE backend_t
 
 def rewrite_sample_ids(config: Config, node: Node) -> None:
     """Copies the live rows into new files. A plain VACUUM would leave the dead ones' bytes in their pages."""
+    _run(config, node, _DROP_STATISTICS)
     if _run(config, node, _HAS_OLD_READER):
         raise Unavailable("a transaction can still see deleted rows, which would be copied too")
     for table in _WITH_SAMPLE_IDS:
