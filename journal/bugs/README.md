@@ -22,6 +22,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1202 | [Whoever takes over a worker can read and delete the whole store, and run code on the other workers](N1202-a-worker-holds-the-stores-key.md) | a reviewing model |
 | R30 | [A client of 45c0c932 or earlier is not refused, and keeps its wrong answers](R30-an-old-client-keeps-its-wrong-answers.md) | a testing model |
 | R31 | [A worker's node that is stopped after `git pull` may not archive its last tiles](R31-a-node-stopped-after-git-pull.md) | a testing model |
+| R32 | [A store node does not notice a disk that hangs only for reads](R32-a-disk-that-hangs-only-for-reads.md) | a reviewing model |
 
 ## Settled
 
@@ -531,3 +532,5 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1169 | [An append calls a cohort damaged after one miss](N1169-an-append-calls-a-cohort-damaged-after-one-miss.md) | a reviewing model |
 | N1054 | [PC-Relate lists strangers if most samples are of a smaller array](N1054-a-smaller-array-does-not-train.md) | simulation |
 | N1055 | [A list can replace a part of SAIGE's matrix, or of saved components](N1055-a-list-replaces-saiges-ids.md) | a reviewing model |
+| N1204 | [A sound primary of the ledger is replaced if its supervisor gets no processor for 4 s](N1204-a-starved-supervisor-loses-its-lease.md) | a reviewing model |
+| N1205 | [A store node whose files are all empty never heals, and a power cut then stops the store](N1205-a-store-node-whose-files-are-all-empty.md) | a testing model |
