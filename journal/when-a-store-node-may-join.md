@@ -99,6 +99,9 @@ The mark alone was not enough. Thinking through it showed three more ways to los
 The model of every order then found that a record left on a node which was away could keep a sound one out, so it counts only if all who answer have it. A testing model found that a node
 which was restarted while it rejoined knew "too much" from the two themselves. It now notes that it has passed the test.
 
+Run to its end, the model found one more outdated record, and then neither a forgotten write nor a wait with all three up. That took 13 minutes, so the suite
+stops at nine events. It leaves out pauses, cut links and the OSDs' own comparison, which the tests on real nodes cover.
+
 We had first meant to empty the third node by itself. But after an ordinary power cut one machine is often just slow to boot, and its disk may hold a last copy.
 
 **Not covered.** A copy from after the last mark passes. That matters only if another node also left in that time, which is a second or two unless the ledger is away.
