@@ -217,14 +217,34 @@ async def test_a_keeper_that_has_restarted_makes_its_part_again(workers, patient
     assert not (await workers.lead()).accused and len(workers.keepers) == 4 and workers.summed["w2"] == 3 + 5
 
 
-async def test_a_leader_keeps_the_matrix_itself_if_nobody_else_can(workers):
+@pytest.mark.parametrize("copies", [2, 3])
+async def test_a_leader_keeps_the_matrix_itself_if_nobody_else_can(workers, copies):
     def fail(name, wish):
         if isinstance(wish, Keep) and name != "leader":
             raise Unavailable("it has no room")
 
     workers.before = fail
-    await workers.lead(absent=("w3", "w4", "w6", "w7"))
+    await workers.lead(absent=("w3", "w4", "w6", "w7"), copies=copies)
     assert workers.summed == {"leader": TILES}
+
+
+@pytest.mark.parametrize("drill", ["miscompute", "misread"])
+async def test_of_three_keepers_a_faulty_one_is_outvoted_while_another_is_absent(workers, patient, drill):
+    workers.drills["w3"].name = drill
+    assert (await workers.lead(absent=("w4",), copies=3)).accused == ("w3",)
+
+
+async def test_two_of_three_keepers_may_restart_or_freeze(workers):
+    def strike(name, wish):
+        if isinstance(wish, AskKeeper) and wish.step >= 6:
+            workers.frozen.update(["w5", "w6"])
+            if name in to_restart:
+                to_restart.remove(name)
+                workers.holders[name] = Holder(workers.equipment(name), workers.memory, workers)
+
+    workers.before, to_restart = strike, {"w2", "w3"}
+    said = await workers.lead(copies=3)
+    assert said.repeated and not said.accused
 
 
 @pytest.mark.parametrize("step", [0, 6])
