@@ -77,5 +77,5 @@ We considered bringing the old pages back, which would have doubled the manual. 
 | B19 | the order of starts | mended | failures.md | `ops/test_machines.py -k nodes_started_in_any_order`, `integrity/test_every_order.py -k no_order_of_faults` |
 | B20 | Zarr 3 or 2 | the manual is true: it has both | using.md | `client/test_tables.py -k xarray_opens_a_saved_table` |
 | B21 | the page searches all pairs | both are true, since the page reads the tiles | http.md | `api/test_page.py -k all_pairs_are_searched` |
-| B22 | the bucket's policy | the file is deleted | s3.md | `ceph/test_rgw.py -k a_backup_is_restored_into_another_bucket` |
+| B22 | the bucket's policy | the file has left deploy/, and only a test of earlier buckets uses it | s3.md | `ceph/test_rgw.py -k a_backup_is_restored_into_another_bucket` |
 | B23 | the lists of bugs and promises | R11 is fixed, and the list has P1 to P137 | developing.md, tests/blackbox/promises.md | `open_bugs/test_lists.py -k each_that_has_been_shown` |

@@ -36,6 +36,7 @@ T = TypeVar("T")
 
 PACKAGES = ("ceph-mon", "ceph-mgr", "ceph-osd", "radosgw")  # each has a program of its own name
 COUNTS = {"mon": 3, "mgr": 1, "osd": 3, "rgw": 2}
+BUCKET_POLICY = Path(__file__).parent / "bucket-policy.json"
 USER = "kinmul"
 DATA_POOL = "default.rgw.buckets.data"
 # Pools and their placement groups. RGW would make them itself, but one after another and with 32 each.
@@ -206,10 +207,12 @@ class Ceph:
                 method, f"{self.endpoints[0]}/{path}", headers=headers, content=body
             ).raise_for_status()
 
-    def new_bucket(self) -> dict[str, object]:
-        """The settings with which kinmul uses it."""
+    def new_bucket(self, *, guarded: bool = True) -> dict[str, object]:
+        """The settings with which kinmul uses it. A guarded one has the policy of earlier versions."""
         bucket = f"genotypes-{secrets.token_hex(4)}"
         self.s3("PUT", bucket)
+        if guarded:
+            self.guard(bucket)
         return {
             "bucket": bucket,
             "external.store_endpoints": self.endpoints,
@@ -217,6 +220,9 @@ class Ceph:
             "secrets.store_access_key": self.access_key,
             "secrets.store_secret_key": self.secret_key,
         }
+
+    def guard(self, bucket: str) -> None:
+        self.s3("PUT", f"{bucket}?policy", BUCKET_POLICY.read_text().replace("BUCKET", bucket))
 
     def _daemon(self, role: str, index: int, port: int) -> Daemon:
         disk = self.root / "data" / f"{role}.{index}"

@@ -182,7 +182,7 @@ def test_a_backup_is_restored_into_another_bucket_which_needs_no_policy(
     job = client.submit(stored := client.upload(a), client.upload(b))
     job.result(timeout=120)
     run({}, "backup", tmp_path, "--config", cluster.dir / "cluster.toml")
-    with running(workers=2, settings=ceph.new_bucket()) as fresh:
+    with running(workers=2, settings=ceph.new_bucket(guarded=False)) as fresh:
         run({}, "restore", tmp_path, "--config", fresh.dir / "cluster.toml")
         client = fresh.connect()
         assert np.array_equal(client.job(job.id).result(timeout=120)[:], product(a, b))
