@@ -7,6 +7,7 @@ Status: fixed. Found by a reviewing model.
 **Cause.** An owner released only the archived tiles that it had committed itself. And a cohort's first relationship matrix was accepted only once its counts were in the store.
 
 **Fix.** An owner also releases the tiles that it has inherited. Admission tries for 10 s to store the counts, and then accepts the job, since workers can count again.
+At first it also went on if the counts had been spoilt while they were written, and left them in the store. `tests/store/test_flipped_bits.py` caught that.
 
 **An operator's own Ceph that is full** answers not even deletions. That has no possible fix here: S3 does not tell how full its disks are, and such a Ceph takes no request that could help. A quota on the bucket prevents it.
 

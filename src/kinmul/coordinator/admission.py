@@ -37,6 +37,7 @@ from kinmul.planning.steps import plan_steps
 from kinmul.protocol import count_sums, models
 from kinmul.scheduling import fairness
 from kinmul.store import keys
+from kinmul.store.client import Changed
 
 # The limits of small and of medium jobs, in seconds of the whole pool. A user's jobs are counted in each
 # class apart, so that their small ones do not wait behind their own large ones.
@@ -248,6 +249,8 @@ async def _store_counts(service: Service, key: str, counts: bytes) -> None:
         async with asyncio.timeout(STORE_COUNTS_S):
             await bucket.require_own(service.ledger, service.store)
             await service.store.put(key, counts, check=True)
+    except Changed:
+        raise  # so the client submits again, and sound counts replace the spoilt ones
     except (TimeoutError, Unavailable, Refused) as error:
         log.warning("a cohort's counts were not stored as %s: %r", key, error)
     else:
