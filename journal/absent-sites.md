@@ -84,5 +84,5 @@ A typed family that was filtered by its own allele frequencies is refused too. I
 ## What is not found
 
 - A `.bed` or `.pgen` of over 500 samples is not judged, since counting it would slow the main job.
-- A joint file of over 20 samples that keeps many rejected candidates as 0/0 is not refused, though `--absent ref` fills one of up to 100 (N1007).
+- A joint file of over 20 samples that keeps many rejected candidates as 0/0 is not refused. Both are open as N1014.
 - So does a file of variant sites if neither it nor the other cohort says which allele is the reference.

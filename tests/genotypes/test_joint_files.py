@@ -52,6 +52,14 @@ def test_a_joint_file_of_few_founders_is_refused_or_filled_and_a_typed_one_is_no
         assert open_inputs(typed, panel, align=True, absent=absent)[0].markers == 4000
 
 
+def with_rejected_candidates(folder, count, founders, others):
+    """The truth, its joint file, and another cohort. A caller suspects a variant at every fifth site."""
+    data, panel = people(count, founders), people(others, seed=2)
+    data.calls[:, ::5], panel.calls[:, ::5] = 0, 0
+    listed = data.take(columns=data.calls.any(axis=0) | (np.arange(SITES) % 5 == 0))
+    return data, write(listed, folder / "joint.vcf"), write(panel, folder / "panel.bed")
+
+
 def test_a_joint_file_passes_if_it_lacks_too_little_to_matter(tmp_path):
     panel = people(50, seed=2)
     large = write(variant_sites(people(300)), tmp_path / "large.vcf")
