@@ -24,6 +24,9 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | R31 | [A worker's node that is stopped after `git pull` may not archive its last tiles](R31-a-node-stopped-after-git-pull.md) | a testing model |
 | R32 | [A store node does not notice a disk that hangs only for reads](R32-a-disk-that-hangs-only-for-reads.md) | a reviewing model |
 | N1014 | [`--align` can give too low kinships for a joint VCF of over 20 samples that keeps rejected sites as 0/0, or for its `.bed`](N1014-variant-sites-that-go-unseen.md) | a reviewing model |
+| N1170 | [Witnesses with empty disks outvote those that remember](N1170-emptied-witnesses-outvote-the-others.md) | a testing model |
+| N1171 | [Until a coordinator runs, a clean stop of the ledger counts as a crash](N1171-a-clean-stop-counts-as-a-crash.md) | a testing model |
+| R1172 | [A restored quarantine can keep jobs waiting, and `up` on a new port calls its ledger a copy](R1172-a-restored-quarantine-and-a-new-port.md) | a testing model |
 
 ## Settled
 
