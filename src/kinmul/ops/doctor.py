@@ -8,6 +8,7 @@ import ipaddress
 import resource
 import shutil
 import socket
+import ssl
 import stat
 import time
 from collections import Counter
@@ -32,6 +33,7 @@ from kinmul.ledger.records import members, scrubbing
 from kinmul.ledger.records.cohorts import OUT_OF_REACH
 from kinmul.ledger.replicas import durability as ledger_durability
 from kinmul.ledger.replicas import positions
+from kinmul.net import tls
 from kinmul.ops import layout
 from kinmul.ops.admin import admin_client
 from kinmul.ops.nodes.ray_node import Drivers, self_certified
@@ -241,11 +243,17 @@ def _workers(config: Config) -> Iterator[str]:
 
 def _clocks(config: Config) -> Iterator[str]:
     """Coordinators sign URLs with their time, and the store checks that against its own."""
-    with admin_client(config, _TIMEOUT_S) as http:
-        del http.headers["Authorization"]
-        for node in config.nodes_of("coordinator") + config.nodes_of("store"):
+    trust = ssl.create_default_context(cadata=tls.for_store(config).authority)
+    with (
+        admin_client(config, _TIMEOUT_S) as api,
+        httpx.Client(verify=trust, trust_env=False, timeout=_TIMEOUT_S) as store,
+    ):
+        del api.headers["Authorization"]
+        asked = [(node, api, layout.url(config, node)) for node in config.nodes_of("coordinator")]
+        asked += [(node, store, config.store_urls[n]) for n, node in enumerate(config.nodes_of("store"))]
+        for node, http, url in asked:
             try:
-                theirs = email.utils.parsedate_to_datetime(http.get(layout.url(config, node)).headers["date"])
+                theirs = email.utils.parsedate_to_datetime(http.get(url).headers["date"])
             except httpx.HTTPError:
                 continue  # another check names it
             if abs(skew := theirs.timestamp() - time.time()) > CLOCK_SKEW_S:
