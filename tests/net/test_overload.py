@@ -13,7 +13,7 @@ from kinmul.client.transport.transfer import Transfer, in_parallel
 from kinmul.config import Config, External, Node
 from kinmul.data.chunks import digest
 from kinmul.errors import Refused, Unavailable
-from kinmul.net import certificates
+from kinmul.net import certificates, tls
 from kinmul.store.client import Store
 from kinmul.store.input_chunks import ChunkWriter
 from tests.cluster import local_configuration
@@ -22,9 +22,17 @@ from tests.net.fake_s3 import FakeS3, fake_s3
 KB = 1000
 
 
+CONFIG = local_configuration({})
+
+
+def bundled_s3(*arguments, **options):
+    tls._present(context := ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), tls.for_store(CONFIG))
+    return fake_s3(*arguments, **options, tls=context)
+
+
 def bundled(s3: FakeS3) -> Config:
     nodes = (Node(name=f"store-{port}", role="store", host="127.0.0.1", port=port) for port in s3.ports)
-    return msgspec.structs.replace(local_configuration({}), nodes=tuple(nodes))
+    return msgspec.structs.replace(CONFIG, nodes=tuple(nodes))
 
 
 def external(s3: FakeS3, authority: str = "") -> Config:
@@ -62,7 +70,7 @@ def researcher(s3: FakeS3, timeout_s: float = 75) -> ServiceConnection:
 @pytest.mark.parametrize("endpoints", [1, 6])
 async def test_after_a_power_cut_the_store_receives_under_one_and_a_half_times_what_is_due(endpoints):
     """The endpoints come back before their disks do, and then everybody writes at once."""
-    with fake_s3(endpoints, bytes_s=4000 * KB) as s3:
+    with bundled_s3(endpoints, bytes_s=4000 * KB) as s3:
         s3.write_error = 500, "InternalError"
         stores = [Store(bundled(s3)) for _ in range(30)]
         writing = asyncio.gather(*(write(store, 15, 50 * KB) for store in stores))
@@ -77,7 +85,7 @@ async def test_after_a_power_cut_the_store_receives_under_one_and_a_half_times_w
 
 
 async def test_backups_that_sat_out_a_freeze_with_their_writes_send_nothing():
-    with fake_s3(2, bytes_s=1000 * KB) as s3:
+    with bundled_s3(2, bytes_s=1000 * KB) as s3:
         s3.frozen = set(s3.ports)
         writing = asyncio.gather(*(Store(bundled(s3)).put(*tile(50 * KB)) for _ in range(10)))
         while s3.requests.total() < 30:  # each has spent both its tokens
@@ -89,7 +97,7 @@ async def test_backups_that_sat_out_a_freeze_with_their_writes_send_nothing():
 
 
 async def test_work_that_is_done_again_is_not_written_again():
-    with fake_s3(2) as s3:
+    with bundled_s3(2) as s3:
         key, data = tile(50 * KB)
         for _ in range(5):
             await Store(bundled(s3)).put(key, data)
@@ -108,7 +116,7 @@ def test_many_readers_of_a_saturated_store_all_succeed_and_waste_little():
 
 
 async def test_a_workers_read_is_not_abandoned_while_its_bytes_keep_coming():
-    with fake_s3(1, bytes_s=1500 * KB) as s3:
+    with bundled_s3(1, bytes_s=1500 * KB) as s3:
         key, s3.objects[key] = tile(5000 * KB)
         assert await Store(bundled(s3), deadline_s=2).get(key) == s3.objects[key]
 
