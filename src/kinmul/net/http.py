@@ -25,8 +25,6 @@ MAX_SERVING = 512  # a reply holds no copy of its body, so this many hold at mos
 SLICE, SMALL = 1 << 20, 1 << 16
 STALLED_S = 30.0  # a reader that takes no slice for this long loses its connection
 LINGER_S = 30.0  # for which a request that is no longer wanted may go on, to save its connection
-# Hundreds of handshakes at once would keep a worker from answering. A frozen peer holds its turn for so long.
-DIALLING, DIALLING_S = 8, 1.0
 IDLE_S = 120.0  # a server keeps connections twice as long, so that it is the client that closes them
 _ESTABLISHED = b"\x01"  # the first byte of Linux's TCP_INFO is the connection's state
 
@@ -140,9 +138,6 @@ class HttpClient:
 
     def __init__(self, key: str, tls: ssl.SSLContext, *, bounded: bool = True) -> None:
         self._key, self._tls, self._bounded = key, tls, bounded
-        self._known: set[str] = set()
-        self._dialling = asyncio.Semaphore(DIALLING)
-        self._queued: set[Callable[[], None]] = set()
         self._lingering: dict[str, asyncio.Task[Reply]] = {}
 
     def unbounded(self) -> "HttpClient":
@@ -209,19 +204,7 @@ class HttpClient:
             is_large = size > SMALL
             return has_room(size) if is_wanted else not is_large
 
-        if is_new := attempt.endpoint not in self._known:
-            self._queued.add(moves := partial(attempt.progress, postpone_backup=True))
-            try:
-                await self._dialling.acquire()
-            finally:
-                self._queued.remove(moves)
-            for each in self._queued:
-                each()
-            self._known.add(attempt.endpoint)
         asking = asyncio.create_task(self.request(attempt, "GET", target, has_room=is_read))
-        if is_new:
-            turn = asyncio.ensure_future(asyncio.wait([asking], timeout=DIALLING_S))
-            turn.add_done_callback(lambda _: self._dialling.release())
         try:
             return await asyncio.shield(asking)
         except asyncio.CancelledError:
