@@ -32,7 +32,6 @@ OWNER_S = 0.0004  # what a task costs the job's owner, which has one core: to de
 # In seconds of waiting.
 SLOT_S = 0.0008  # the driver calls the workers one after another
 CONNECT_S = 0.02  # a TLS handshake, on machines that are busy with many others
-CROWD = 40  # a wider code also has more decoders, whose handshakes share the same cores
 JOB_S = 0.04
 ENTRY_BYTES = 1.3  # of a compressed tile
 COMPRESSED = 0.8  # of an input chunk's packed size, with common variants; with rare ones it is 0.52
@@ -191,7 +190,7 @@ def connecting_s(plan: Plan) -> float:
 
     If it were called late meanwhile, its substitute would open hundreds more, and so delay all the others.
     """
-    return 0 if plan.systematic else plan.needed * CONNECT_S * max(1, plan.needed / CROWD)
+    return 0 if plan.systematic else plan.needed * CONNECT_S
 
 
 def spare_slowness(plan: Plan, times: Timing) -> float:
