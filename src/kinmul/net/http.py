@@ -22,9 +22,8 @@ Bytes = bytes | bytearray | memoryview
 # A decoder asks up to 300 peers at once, and each peer for one piece a task. A frozen peer can hold few.
 MAX_ASKING, MAX_ASKING_ONE_PEER = 512, 16
 MAX_SERVING = 512  # a reply holds no copy of its body, so this many hold at most 512 slices in buffers
-SLICE, SMALL = 1 << 20, 1 << 16
+SLICE = 1 << 20
 STALLED_S = 30.0  # a reader that takes no slice for this long loses its connection
-LINGER_S = 30.0  # for which a request that is no longer wanted may go on, to save its connection
 IDLE_S = 120.0  # a server keeps connections twice as long, so that it is the client that closes them
 _ESTABLISHED = b"\x01"  # the first byte of Linux's TCP_INFO is the connection's state
 
@@ -118,7 +117,7 @@ async def receive(request: web.Request, stalled_s: float = STALLED_S) -> bytes:
 
 async def send(request: web.Request, reply: Reply) -> web.StreamResponse:
     body = memoryview(reply.body)
-    if len(body) <= SMALL:  # one write for headers and body saves more than this copy costs
+    if len(body) <= SLICE // 16:  # one write for headers and body saves more than this copy costs
         return web.Response(status=reply.status, body=bytes(body), headers=reply.headers)
     response = web.StreamResponse(status=reply.status, headers=reply.headers)
     response.content_length = len(body)
@@ -138,7 +137,6 @@ class HttpClient:
 
     def __init__(self, key: str, tls: ssl.SSLContext, *, bounded: bool = True) -> None:
         self._key, self._tls, self._bounded = key, tls, bounded
-        self._lingering: dict[str, asyncio.Task[Reply]] = {}
 
     def unbounded(self) -> "HttpClient":
         """With connections of its own, for a caller that bounds its requests itself."""
@@ -190,44 +188,5 @@ class HttpClient:
         except (aiohttp.ClientError, OSError) as error:
             raise Unreachable(str(error) or type(error).__name__) from error
 
-    async def get(self, attempt: Attempt, target: str, has_room: Callable[[int], bool]) -> Reply:
-        """As `request`, but cancelling it need not close the connection, or end its handshake.
-
-        A decoder gives up on hundreds of peers when their handshakes take long. If it then had to begin them
-        all again, it would never finish. One request to each peer is kept, so a frozen one holds no more.
-        """
-
-        is_wanted, is_large = True, False
-
-        def is_read(size: int) -> bool:
-            nonlocal is_large
-            is_large = size > SMALL
-            return has_room(size) if is_wanted else not is_large
-
-        asking = asyncio.create_task(self.request(attempt, "GET", target, has_room=is_read))
-        try:
-            return await asyncio.shield(asking)
-        except asyncio.CancelledError:
-            is_wanted = False
-            if is_large or attempt.endpoint in self._lingering:
-                asking.cancel()
-            else:
-                self._let_linger(attempt.endpoint, asking)
-            raise
-
-    def _let_linger(self, endpoint: str, asking: asyncio.Task[Reply]) -> None:
-        self._lingering[endpoint] = asking
-        end = asyncio.get_running_loop().call_later(LINGER_S, asking.cancel)
-
-        def forget(_: object) -> None:
-            end.cancel()
-            del self._lingering[endpoint]
-            if not asking.cancelled():
-                asking.exception()
-
-        asking.add_done_callback(forget)
-
     async def close(self) -> None:
-        for asking in self._lingering.values():
-            asking.cancel()
         await self._session.close()

@@ -192,7 +192,9 @@ class Peers:
 
         async def send(attempt: Attempt) -> http.Reply:
             overdue = False  # when it asked: this process may have been paused before it read the answer
-            while (reply := await self._waiting.get(attempt, target, begins)).status == HTTPStatus.ACCEPTED:
+            while (
+                reply := await self._waiting.request(attempt, "GET", target, has_room=begins)
+            ).status == HTTPStatus.ACCEPTED:
                 attempt.progress(postpone_backup=True)
                 if overdue:
                     return reply
