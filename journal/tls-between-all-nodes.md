@@ -12,8 +12,23 @@
 
 The store's authority comes from its S3 key. So a worker could pose as the store, but with that key it can read and change all of it anyway. With `--tls` it cannot.
 
-This removed the workers' port that spoke both protocols, the store's `port.py` with its boot clock, Ceph's plain mode and its check of who listens.
+This removed the store's `port.py` with its boot clock, Ceph's plain mode and its check of who listens.
 The challenges of the API and the gateways stay, since those ports stay plain on loopback.
+
+**Pieces stay plain** unless the cluster has its own authority. With TLS for them too, the two jobs of 16 x 16 on 300 workers with 44 and 45 frozen took 620 s on 32 cores, the start included, where they had taken 64.
+A handshake costs both ends 9 ms in all on the busy machine, and 81 decoders make 256 each. Workers then miss their heartbeats. With no spare left, each one that counts as down
+ends every decoding, and other workers begin it again without connections. The first job, with 44 frozen:
+
+| tried | result |
+| --- | --- |
+| a cancelled request keeps its connection | not done in 80 s, three runs |
+| that, and eight handshakes at a time | 62 s once, and twice not done in 80 s |
+| the first, and six times the decoders' allowance | not done in 45 s; up to 32 sound workers counted as down |
+| all three | not done in 45 s; at most 3 counted as down, but 1,175 decodings were given up |
+| pieces without TLS | 11 s. Chosen |
+
+The first three are on the branch `paced-handshakes`. Whoever hears a request for a piece can fetch it only while that task's reply is held, so it is of no use after a stop.
+A cluster with `--tls` still has the storm ([R33](bugs/R33-a-wide-code-under-tls.md)).
 
 **The page.** A browser cannot put a challenge on a connection. We first thought of keeping the token in the tab, and signing each coordinator's run with it, so that the
 page would outlive a restart. But `up` moves a coordinator whose port is taken, and the impostor could then have the page sign the new run. A reload

@@ -8,7 +8,7 @@ sent its token to whoever listened.
 
 **Cause.** S3's client opens its own connections and has no step at which a challenge could be put, and neither has a browser.
 
-**Fix.** Workers and the bundled store always speak TLS, and on loopback the page sends a pass that ends with the coordinator's process.
+**Fix.** Workers and the bundled store speak TLS in every cluster, except where workers fetch a running job's products, and on loopback the page sends a pass that ends with the coordinator's process.
 [The design](../tls-between-all-nodes.md) has the two earlier rounds of patches, what was deleted, and the cost.
 
 **Not covered.** `curl` and other programs give a token to whoever listens at a plain API's port, and a page that is loaded from an impostor is the

@@ -17,6 +17,7 @@ from kinmul.net.http import HttpClient, HttpServer, signature
 from kinmul.net.policy import Unreachable
 from kinmul.ops import configure
 from kinmul.store.connection import connect
+from kinmul.worker.peers import plain_paths
 
 HOST, PATH, SECRET = "127.0.0.1", "/chunks/private", b"genotypes"
 CONFIG = configure.fresh([])
@@ -65,7 +66,9 @@ async def test_at_the_port_where_a_ceph_node_makes_its_bucket(impostor):
 
 async def test_a_worker_obeys_no_signed_request_that_comes_without_the_pools_certificate():
     served, key = [], CONFIG.secrets.pool_key
-    worker = HttpServer(key, tls.pool_context(CONFIG, server=True), {("GET", PATH): served.append})
+    worker = HttpServer(
+        key, tls.pool_context(CONFIG, server=True), {("GET", PATH): served.append}, plain=plain_paths(CONFIG)
+    )
     port, uncertified = (
         await worker.start(HOST, 0),
         ssl.create_default_context(cadata=tls.for_ray(CONFIG).authority),
@@ -75,6 +78,6 @@ async def test_a_worker_obeys_no_signed_request_that_comes_without_the_pools_cer
         reader, writer = await asyncio.open_connection(HOST, port, ssl=context)
         with contextlib.closing(writer), contextlib.suppress(OSError):
             writer.write(request.encode())
-            assert not (await reader.read(100)).startswith(b"HTTP")
+            assert (await reader.read(12)) in (b"", b"HTTP/1.1 403")
     await worker.close()
     assert not served

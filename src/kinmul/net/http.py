@@ -56,9 +56,12 @@ class HttpServer:
         tls: ssl.SSLContext,
         routes: Mapping[tuple[str, str], Handler],
         sockets: Mapping[str, typedefs.Handler] = {},
+        plain: tuple[str, ...] = (),
     ) -> None:
-        self._key, self._tls, self._serving = key, tls, 0
-        self._listener = Listener()
+        """The paths that begin with one of `plain` are also served without TLS."""
+        self._key, self._plain, self._serving = key, plain, 0
+        self._tls = None if plain else tls
+        self._listener = Listener(optional_tls=tls)
         app = web.Application(middlewares=[self._authenticate])
         app.add_routes(web.route(*route, partial(self._serve, handler)) for route, handler in routes.items())
         app.add_routes(web.get(*each) for each in sockets.items())
@@ -79,6 +82,8 @@ class HttpServer:
         offered = request.headers.get("Authorization", "").encode(errors="replace")
         if not hmac.compare_digest(offered, signature(self._key, request.method, request.raw_path).encode()):
             return web.Response(status=HTTPStatus.UNAUTHORIZED)
+        if not (request.secure or request.path.startswith(self._plain)):
+            return web.Response(status=HTTPStatus.FORBIDDEN)
         self._listener.vouch_for(request.get_extra_info("peername"))
         return await handler(request)
 
@@ -135,7 +140,7 @@ async def send(request: web.Request, reply: Reply) -> web.StreamResponse:
 class HttpClient:
     """Connections to the pool's workers, opened when first needed."""
 
-    def __init__(self, key: str, tls: ssl.SSLContext, *, bounded: bool = True) -> None:
+    def __init__(self, key: str, tls: ssl.SSLContext | None, *, bounded: bool = True) -> None:
         self._key, self._tls, self._bounded = key, tls, bounded
 
     def unbounded(self) -> "HttpClient":
@@ -148,7 +153,7 @@ class HttpClient:
             limit=MAX_ASKING * self._bounded,
             limit_per_host=MAX_ASKING_ONE_PEER * self._bounded,
             keepalive_timeout=IDLE_S,
-            ssl=self._tls,
+            ssl=self._tls or True,
         )
         return aiohttp.ClientSession(
             connector=connector, cookie_jar=aiohttp.DummyCookieJar(), read_bufsize=SLICE
@@ -168,7 +173,7 @@ class HttpClient:
         Raises `Unreachable` if no answer comes, or if nothing arrives for `silence_s`. If `has_room` denies
         the size of a 200's body, that is left unread, and the status is 507.
         """
-        url = URL(f"https://{attempt.endpoint}{target}", encoded=True)
+        url = URL(f"{'https' if self._tls else 'http'}://{attempt.endpoint}{target}", encoded=True)
         headers = {"Authorization": signature(self._key, method, target)}
         timeout = aiohttp.ClientTimeout(sock_connect=silence_s, sock_read=silence_s)
         try:

@@ -19,6 +19,7 @@ from typing import Any
 from kinmul.errors import Unavailable
 
 BACKLOG = 2048
+_TLS_HANDSHAKE = b"\x16"  # its first byte, with which no HTTP request begins
 # Connections that have shown no credential yet. Each holds up to 64 kB of headers, and TLS's buffers.
 MOST_ANONYMOUS = 2048
 MOST_PER_USER = 4096  # twice the requests that a user may have open
@@ -34,7 +35,9 @@ _POLL_S, _LONGEST_TURN_S = (
 class Listener:
     """When there are too many anonymous connections, the oldest gives way to the newest."""
 
-    def __init__(self) -> None:
+    def __init__(self, optional_tls: ssl.SSLContext | None = None) -> None:
+        """On a port without TLS, `optional_tls` serves the callers that begin with a handshake."""
+        self._optional_tls = optional_tls
         self._anonymous: dict[tuple[Any, ...], tuple[socket.socket, float]] = {}  # by peer, oldest first
         self._idle: defaultdict[str, dict[tuple[Any, ...], socket.socket]] = defaultdict(dict)  # by user too
         self._busy: Counter[str] = Counter()
@@ -136,6 +139,10 @@ class Listener:
     ) -> None:
         try:
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            if self._optional_tls and not tls:
+                await _readable(connection)
+                first = connection.recv(1, socket.MSG_PEEK | socket.MSG_DONTWAIT)
+                tls = self._optional_tls if first == _TLS_HANDSHAKE else None
         except OSError:
             connection.close()
             return

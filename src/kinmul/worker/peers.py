@@ -30,6 +30,7 @@ from http import HTTPStatus
 import msgspec
 from aiohttp import web
 
+from kinmul.config import Config
 from kinmul.errors import KinmulError, Unavailable
 from kinmul.net import http
 from kinmul.net.policy import Attempt, Declined, Policy, Unreachable
@@ -71,6 +72,15 @@ class StillComing(KinmulError):
     """Only the job's owner knows whether that piece should exist by now."""
 
 
+def plain_paths(config: Config) -> tuple[str, ...]:
+    """In a cluster without an authority of its own, pieces alone travel without TLS.
+
+    The handshakes of a wide code's decoders would swamp one machine. A request for a piece is of no use once
+    that task has ended, and what comes back is checked. See journal/tls-between-all-nodes.md.
+    """
+    return () if config.pool_tls else ("/pieces/",)
+
+
 def endpoint(peer: Address) -> str:
     return f"{peer.host}:{peer.port}"
 
@@ -78,7 +88,7 @@ def endpoint(peer: Address) -> str:
 class Peers:
     """The other workers, as this one asks them."""
 
-    def __init__(self, client: http.HttpClient) -> None:
+    def __init__(self, client: http.HttpClient, for_pieces: http.HttpClient | None = None) -> None:
         self._client = client
         # One frozen peer can hold up every chunk on its way, so the bucket covers two tasks' transfers.
         # Fetches must not queue: two workers might each wait for a chunk that is in the other's queue.
@@ -93,6 +103,7 @@ class Peers:
         self._offers = Policy("peer", min_delay_s=OFFER_S, in_flight=http.MAX_ASKING // 8)
         # These wait for products to end, so they must not take each other's places, or those of chunks.
         self._waiting = client.unbounded()
+        self._for_pieces = for_pieces or self._waiting
         # The bucket covers the 44 spare points of the largest code, 256 of 300.
         self.pieces = Policy(
             "peer", min_delay_s=0.05, burst=64, cool_down_s=COOL_DOWN_S, in_flight=MAX_PIECES
@@ -103,6 +114,7 @@ class Peers:
     async def close(self) -> None:
         await self._client.close()
         await self._waiting.close()
+        await self._for_pieces.close()
 
     def cool_down(self, peer: Address) -> None:
         for policy in (self.chunks, self.pieces):
@@ -193,7 +205,7 @@ class Peers:
         async def send(attempt: Attempt) -> http.Reply:
             overdue = False  # when it asked: this process may have been paused before it read the answer
             while (
-                reply := await self._waiting.request(attempt, "GET", target, has_room=begins)
+                reply := await self._for_pieces.request(attempt, "GET", target, has_room=begins)
             ).status == HTTPStatus.ACCEPTED:
                 attempt.progress(postpone_backup=True)
                 if overdue:

@@ -336,14 +336,18 @@ def _server(
     routes = peers.routes(inputs.answer, pieces, equipment.store, inputs.has)
     routes |= serving.routes(equipment.tiles) | uploads.routes() | steps.routes() | bystander.routes()
     trust = tls.pool_context(config, server=True)
-    return http.HttpServer(config.secrets.pool_key, trust, routes, {calls.ROUTE: answerer.serve})
+    return http.HttpServer(
+        config.secrets.pool_key, trust, routes, {calls.ROUTE: answerer.serve}, peers.plain_paths(config)
+    )
 
 
 def _equip(config: Config, site: Site) -> Equipment:
     threads, directory = threads_for(site.cores), site.directory
     budget, cores = MemoryBudget(config.worker.memory_bytes, threads), Cores(threads)
     store, demand = Store(config, deadline_s=STORE_DEADLINE_S), Demand(threads)
-    others = peers.Peers(http.HttpClient(config.secrets.pool_key, tls.pool_context(config)))
+    key = config.secrets.pool_key
+    for_pieces = http.HttpClient(key, None).unbounded() if peers.plain_paths(config) else None
+    others = peers.Peers(http.HttpClient(key, tls.pool_context(config)), for_pieces)
     neighbours = partial(_caches_beside, directory, other_nodes=config.worker.share_cache)
     disk = DiskCache(directory / "cache", config.worker.cache_bytes, neighbours)
     return Equipment(
