@@ -27,6 +27,9 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1170 | [Witnesses with empty disks outvote those that remember](N1170-emptied-witnesses-outvote-the-others.md) | a testing model |
 | N1171 | [Until a coordinator runs, a clean stop of the ledger counts as a crash](N1171-a-clean-stop-counts-as-a-crash.md) | a testing model |
 | R1172 | [A restored quarantine can keep jobs waiting, and `up` on a new port calls its ledger a copy](R1172-a-restored-quarantine-and-a-new-port.md) | a testing model |
+| R33 | [With TLS, a 16 x 16 job can take minutes if all its spares are frozen and many workers share a core](R33-a-wide-code-under-tls.md) | the suite |
+| R34 | [PC-Relate overrates a parent and child if the parent is their ancestry's only fully typed sample](R34-a-minoritys-only-typed-member.md) | a testing model |
+| R35 | [`verify` rejects a sound `.kin0` that has FIDs if it is given the same people's VCF](R35-verify-with-the-same-peoples-vcf.md) | a testing model |
 
 ## Settled
 
