@@ -19,7 +19,7 @@ from kinmul.ops.configure import with_settings
 from kinmul.supervision.children import alive
 from kinmul.supervision.private_files import save_config
 from tests import health, logs
-from tests.cluster import KINMUL, Cluster, command_line, local_configuration, tree, wait_until
+from tests.cluster import KINMUL, Cluster, command_line, local_configuration, of_those_left, tree, wait_until
 from tests.ops.products import multiplies
 
 
@@ -65,7 +65,8 @@ def test_the_description_names_the_workers_that_each_node_hosts(cluster):
 
 def test_every_node_listens_on_its_own_ports_and_on_loopback_only(cluster):
     for node in cluster.nodes:
-        sockets = [one for process in node.processes() for one in process.net_connections("inet")]
+        lists = of_those_left(lambda process: process.net_connections("inet"), node.processes())
+        sockets = [one for held in lists for one in held]
         addresses = [one.laddr for one in sockets if one.status == "LISTEN"]
         assert node.ports[0] in [address.port for address in addresses], node.name
         assert {address.port for address in addresses} <= set(node.ports), node.name
