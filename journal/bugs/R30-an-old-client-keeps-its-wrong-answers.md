@@ -1,8 +1,8 @@
-# R30: A client of 45c0c932 or earlier is not refused, and keeps its wrong answers
+# R30: An earlier client is not refused, and keeps its wrong answers
 
 Status: open. Found by a testing model.
 
-**How it showed.** Against today's service, such a client called two strangers duplicates, added a repeated batch twice, and left an earlier version shared.
+**How it showed.** Against today's service, a client of 45c0c932 called two strangers duplicates, added a repeated batch twice, and left an earlier version shared.
 
 **Cause.** Those bugs lie in the client, which reads the files. It sends no version, and its requests are those of any program that uses httpx and follows docs/http.md.
 

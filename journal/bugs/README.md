@@ -20,7 +20,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1200 | [Without `--tls`, a relay at a stopped ledger's port can read and change what coordinators ask](N1200-the-bundled-ledger-speaks-no-tls.md) | a reviewing model |
 | N1201 | [After a power cut, a replicated ledger, or a store of four or more nodes, waits for every node](N1201-a-larger-store-waits-for-every-node.md) | a reviewing model |
 | N1202 | [Whoever takes over a worker can read and delete the whole store, and run code on the other workers](N1202-a-worker-holds-the-stores-key.md) | a reviewing model |
-| R30 | [A client of 45c0c932 or earlier is not refused, and keeps its wrong answers](R30-an-old-client-keeps-its-wrong-answers.md) | a testing model |
+| R30 | [An earlier client is not refused, and keeps its wrong answers](R30-an-old-client-keeps-its-wrong-answers.md) | a testing model |
 | R31 | [A worker's node that is stopped after `git pull` may not archive its last tiles](R31-a-node-stopped-after-git-pull.md) | a testing model |
 | R32 | [A store node does not notice a disk that hangs only for reads](R32-a-disk-that-hangs-only-for-reads.md) | a reviewing model |
 | N1014 | [`--align` can give too low kinships for a joint VCF of over 20 samples that keeps rejected sites as 0/0, or for its `.bed`](N1014-variant-sites-that-go-unseen.md) | a reviewing model |
