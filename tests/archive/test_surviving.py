@@ -8,6 +8,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+import kinmul
 from kinmul.config import MIB
 from tests import logs, matrices
 from tests.archive.support import (
@@ -157,7 +158,9 @@ def has_started(node: Node) -> bool:
         return probe.connect_ex(("127.0.0.1", node.ports[0])) == 0
 
 
-def test_workers_that_are_stopped_archive_their_tiles_first():
+def test_workers_that_are_stopped_archive_their_tiles_first(tmp_path):
+    """Also if kinmul has been upgraded under them (R31)."""
+    installed = shutil.copytree(Path(kinmul.__file__).parent, tmp_path / "kinmul")
     with running(workers=3) as cluster:
         cohorts = upload(cluster)
         [coordinator] = cluster.role("coordinator")
@@ -165,8 +168,11 @@ def test_workers_that_are_stopped_archive_their_tiles_first():
             job = done_but_unarchived(cluster, *cohorts)
             coordinator.kill()
             for node in cluster.workers:  # so that no attempt is left that could archive them
-                node.restart()
+                node.restart({"PYTHONPATH": str(tmp_path)})
             wait_until(lambda: all(map(has_started, cluster.workers)), "the workers")
+        for name, line in ("errors", "NEW = 1"), ("ops/nodes/last_tiles", "from kinmul.errors import NEW"):
+            with (installed / f"{name}.py").open("a") as module:
+                print(line, file=module)
         for node in cluster.workers:
             node.stop()
             shutil.rmtree(node.dir / node.name / "tiles")

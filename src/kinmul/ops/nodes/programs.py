@@ -23,7 +23,7 @@ from kinmul.config import Config
 from kinmul.engine.placement import Placement
 from kinmul.ops.nodes.node import try_lock
 from kinmul.ops.nodes.ray_node import PRIVATE, SETUP_VARIABLE, Setup
-from kinmul.ops.nodes.worker_node import former_workers
+from kinmul.ops.nodes.worker_node import former_workers, tile_folders
 from kinmul.supervision import logs
 from kinmul.worker.segments.leftovers import empty_cache
 
@@ -31,6 +31,9 @@ if TYPE_CHECKING:
     from kinmul.worker.service import Site, Worker
 
 _SETTLE_S = 10  # for a machine's workers to start
+# How long a leaving node waits for a store that takes no tile. By default Slurm kills 30 s after it signals,
+# and the folder must be deleted by then. The nodes of `kinmul up` keep their tiles for the next start.
+_STALLED_S, _STALLED_UNDER_UP_S = 20, 4
 
 
 def coordinator(setup: Setup) -> None:
@@ -58,6 +61,14 @@ def driver(setup: Setup) -> None:
     logs.configure(setup.node.name, setup.driver_name)
     _collect_rarely()
     uvloop.run(run(setup.config, setup.node, setup.driver, start_worker))
+
+
+def last_tiles(setup: Setup) -> None:
+    from kinmul.ops.nodes.last_tiles import archive
+
+    logs.configure(setup.node.name, "node")
+    stalled_s = _STALLED_UNDER_UP_S if setup.node in setup.config.nodes else _STALLED_S
+    uvloop.run(archive(setup.config, tile_folders(setup), until=setup.until, stalled_s=stalled_s))
 
 
 def _collect_rarely() -> None:
@@ -160,4 +171,4 @@ def _setup() -> Setup:
 
 
 if __name__ == "__main__":
-    {"coordinator": coordinator, "driver": driver, "gateway": gateway}[sys.argv[1]](_setup())
+    {each.__name__: each for each in (coordinator, driver, gateway, last_tiles)}[sys.argv[1]](_setup())

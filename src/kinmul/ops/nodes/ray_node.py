@@ -37,6 +37,7 @@ class Setup(msgspec.Struct, frozen=True):
     directory: str
     node_start: str = ""
     driver: int = 0  # which of a head's drivers this is for
+    until: float = 0  # the monotonic time at which a leaving node gives up
 
     @property
     def driver_name(self) -> str:
@@ -121,9 +122,8 @@ def start_ray(children: Children, argv: list[str], setup: Setup) -> Child:
 
 def _environment(program: str, setup: Setup) -> dict[str, str]:
     (file := PRIVATE / f"{program}.json").write_bytes(msgspec.json.encode(setup))
-    for_ray = (
-        {} if program in ("coordinator", "gateway") else stock.environment(setup.config, setup.node, PRIVATE)
-    )
+    uses_ray = program in ("ray", setup.driver_name)
+    for_ray = stock.environment(setup.config, setup.node, PRIVATE) if uses_ray else {}
     malloc = KEEP_FREED_MEMORY if program == "gateway" else {}
     return {**_BLAS, **malloc, **for_ray, SETUP_VARIABLE: str(file.absolute()), "KINMUL_TOKEN": ""}
 

@@ -4,7 +4,6 @@ Workers go on working without a head. To join another they have to restart, so t
 moment and for its turn, unless one of them has ended.
 """
 
-import asyncio
 import contextlib
 import logging
 import random
@@ -14,6 +13,7 @@ import time
 from pathlib import Path
 
 import psutil
+from msgspec.structs import replace
 
 from kinmul.config import Config, Node
 from kinmul.engine import stock
@@ -34,9 +34,6 @@ _TURN_PROBE_S = 0.5  # while other nodes wait for this one
 _QUIET_CORES = 0.5  # for each worker. A node that uses less has little work to lose
 _BUSY_S = 300  # after which a node moves however busy it is
 _FAILED_STARTS = 5
-# How long a leaving node waits for a store that takes no tile. By default Slurm kills 30 s after it signals,
-# and the folder must be deleted by then. The nodes of `kinmul up` keep their tiles for the next start.
-_STALLED_S, _STALLED_UNDER_UP_S = 20, 4
 
 
 def run(config: Config, node: Node, directory: Path) -> None:
@@ -53,6 +50,12 @@ def former_workers(node: Node, directory: Path) -> tuple[Path, ...]:
     """Their folders in the node's. A worker's name depends on how many its node hosts."""
     folders = (tiles.parent for tiles in directory.glob("*/tiles"))
     return tuple(folder for folder in folders if folder.name not in node.worker_names)
+
+
+def tile_folders(setup: Setup) -> list[Path]:
+    """Those of the node's workers that hold any tile."""
+    folders = (Path(setup.directory, name, "tiles") for name in setup.node.worker_names)
+    return [folder for folder in folders if any(folder.glob("*"))]
 
 
 def _raylet_has_ended(ray: Child) -> bool:
@@ -117,13 +120,12 @@ class _Supervisor:
             self._drivers.drain(head, start, departed=self._setup.node_start)
 
     def _archive_last_tiles(self, until: float) -> None:
-        config, node = self._setup.config, self._setup.node
-        folders = [Path(self._setup.directory, name, "tiles") for name in node.worker_names]
-        if folders := [folder for folder in folders if any(folder.glob("*"))]:
-            from kinmul.ops.nodes import last_tiles  # with numpy and S3, which a supervisor needs only now
-
-            stalled_s = _STALLED_UNDER_UP_S if node in config.nodes else _STALLED_S
-            asyncio.run(last_tiles.archive(config, folders, until=until, stalled_s=stalled_s))
+        """In a process of its own, since kinmul may have been upgraded under this one."""
+        if tile_folders(self._setup):
+            signal.signal(signal.SIGTERM, signal.SIG_IGN)  # which it inherits; Slurm may signal it too
+            child = ray_node.start_program(self._children, "last_tiles", replace(self._setup, until=until))
+            if child.process.wait():
+                log.error("The tiles stay on this node's disk, since %s", child.last_words())
 
     def _stay_joined(self) -> None:
         while True:
