@@ -27,7 +27,7 @@ ends every decoding, and other workers begin it again without connections. The f
 | all three | not done in 45 s; at most 3 counted as down, but 1,175 decodings were given up |
 | pieces without TLS | 11 s. Chosen |
 
-The first three are on the branch `paced-handshakes`. Whoever hears a request for a piece can fetch it only while that task's reply is held, so it is of no use after a stop.
+The code of the first three was not kept. Whoever hears a request for a piece can fetch it only while that task's reply is held, so it is of no use after a stop.
 A cluster with `--tls` still has the storm ([R33](bugs/R33-a-wide-code-under-tls.md)).
 
 **The page.** A browser cannot put a challenge on a connection. We first thought of keeping the token in the tab, and signing each coordinator's run with it, so that the

@@ -8,7 +8,7 @@ Status: fixed. Found by a testing model.
 
 **Fix.** The node already syncs a file every second. When that has waited for 5 of the last 10 s, it freezes its daemons until the disk has been prompt for some seconds (`ops/ceph/hanging.py`). To the others it is then a silent node, which Ceph gives up. It does so only if two other nodes say that their own disks are prompt, since on shared storage all are slow together and none gains by leaving. `doctor` names the disk. A second testing model showed that the first fix, which judged each write alone, missed a disk that stalls again and again, and that a hang during an erasure kept the others from erasing.
 
-**Cost.** Requests wait for those 5 s, and then for the usual 3 to 7 s. A sound disk that is so much slower than the others now costs the store such a failover. A disk that hangs for reads only, or only in some of its blocks, is not noticed.
+**Cost.** Requests wait for those 5 s, and then for the usual 3 to 7 s. A sound disk that is so much slower than the others now costs the store such a failover. Ceph itself notices [a disk that hangs only for reads](R32-a-disk-that-hangs-only-for-reads.md).
 
 **Test.** `tests/store/test_hung_disk.py`, and one rule in `tests/store/test_rules.py`.
 The first passed nine runs of nine under load, two of them on two busy cores. No test covers a hang during an erasure.

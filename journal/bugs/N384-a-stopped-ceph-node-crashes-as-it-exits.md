@@ -8,4 +8,4 @@ Status: fixed. Found by `tests/store/test_growing.py`, once.
 
 **Fix.** The node ends without the C library's exit handlers. The script then crashed in none of 1,221 exits.
 
-**Test.** None of its own. The tests that stop a node and read its exit status meet it by chance.
+**Test.** `tests/store/test_stopping.py` gives the node an exit handler that always crashes.

@@ -11,6 +11,6 @@ A testing model found IDs in the planner's statistics too, so those go as well. 
 only a tiny table to rewrite, but changes the stored format.
 
 **Cost.** Requests about cohorts wait while their table is copied, by default twice a day. A replica that is away for over a quarter of the period
-needs a whole copy. A replicated ledger takes about two minutes to erase, however short the period is. An operator's own PostgreSQL is not touched.
+needs a whole copy. With a period under five minutes it keeps less of its log for such a replica: at first it kept 512 MB at any period, and so took two minutes to erase. An operator's own PostgreSQL is not touched.
 
 **Test.** `tests/ops/test_erasing_the_ledger.py`.

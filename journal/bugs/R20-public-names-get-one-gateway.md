@@ -8,4 +8,4 @@ Status: open. Found by a testing model.
 
 **What is left to try.** Let a client whose gateways are all silent ask another coordinator for URLs.
 
-**Test.** None yet.
+**Test.** `tests/net/test_own_certificate.py`, expected to fail. With that setting, as the manual asks, it passes.

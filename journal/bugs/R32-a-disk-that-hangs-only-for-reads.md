@@ -1,10 +1,13 @@
 # R32: A store node does not notice a disk that hangs only for reads
 
-Status: open. Found by a reviewing model.
+Status: disproved. Found by a reviewing model.
 
-**How it showed.** Not shown. The node's probe only writes.
+**The worry.** The node's probe only writes (K35), so reads might wait for ever.
 
-**What is left to try.** Ceph may cover it: an OSD reads in its worker threads, and stops answering heartbeats once one has been stuck for 15 s.
-Showing that takes a disk whose reads can be held, such as device-mapper's `delay`, which the test machine lacks.
+**What was tried.** Three Ceph nodes ran on loop devices, with 30 objects. One OSD's cache was dropped, and its node was put in a control group with
+`blkio.throttle.read_bps_device` at 2 bytes a second. All objects were read within 19.3 s, and later reads and writes of 30 objects took under a second.
+`doctor` named the node. That was one run.
 
-**Test.** None yet.
+**Why.** An OSD reads in its worker threads, and stops answering heartbeats once one has been stuck for 15 s. One hung block does that too.
+
+**Test.** None in the suite, since it takes a writable `blkio` controller.

@@ -176,6 +176,8 @@ def test_workers_that_are_stopped_archive_their_tiles_first(tmp_path):
         for node in cluster.workers:
             node.stop()
             shutil.rmtree(node.dir / node.name / "tiles")
+        said = "".join((node.dir / "logs/node.jsonl").read_text() for node in cluster.workers)
+        assert "tiles on this node's disk, the store has" in said
         coordinator.restart()
         restart(cluster, *cluster.workers)
         assert np.array_equal(job.result(120, archived=True)[:], TABLE)

@@ -11,6 +11,7 @@ from kinmul.coordinator.results.gateways import Gateways
 from kinmul.net import tls
 from kinmul.net.certificates import new_authority
 from kinmul.ops import layout
+from tests.open_bugs.marker import BugShows, open_bug
 
 ROLES = "head", "ledger", "store", "etcd", "gateway"
 
@@ -51,6 +52,20 @@ def test_a_listed_name_that_the_operators_certificate_has_gets_that_one(tmp_path
     assert shake_hands(tls.api_context(config, "s1.kinmul.example"), "s1.kinmul.example", institute)
 
 
+async def gateways_for(folder, names, called, public=()):
+    config, _ = configured(folder, ["s1", "s2"], names)
+    config = replace(config, external=replace(config.external, gateway_urls=public))
+
+    async def announce_gateway(*_):
+        return {node.name: "start" for node in config.gateways}
+
+    segments = SimpleNamespace(announce_gateway=announce_gateway)
+    gateways = Gateways(config, config.gateways[0], "start", segments, lambda _: False)
+    await gateways.refresh()
+    [urls] = gateways.urls(["/path"], "ada", called)
+    return [url.partition("/path")[0] for url in urls]
+
+
 @pytest.mark.parametrize(
     ("names", "called", "expected"),
     [
@@ -60,13 +75,15 @@ def test_a_listed_name_that_the_operators_certificate_has_gets_that_one(tmp_path
     ],
 )
 async def test_a_user_is_sent_to_every_gateway_that_they_can_verify(tmp_path, names, called, expected):
-    config, _ = configured(tmp_path, ["s1", "s2"], names)
+    assert await gateways_for(tmp_path, names, called) == [f"https://{host}:7002" for host in expected]
 
-    async def announce_gateway(*_):
-        return {node.name: "start" for node in config.gateways}
 
-    segments = SimpleNamespace(announce_gateway=announce_gateway)
-    gateways = Gateways(config, config.gateways[0], "start", segments, lambda _: False)
-    await gateways.refresh()
-    [urls] = gateways.urls(["/path"], "ada", called)
-    assert [url.partition("/path")[0] for url in urls] == [f"https://{host}:7002" for host in expected]
+async def test_a_user_is_sent_to_every_gateway_whose_public_address_is_set(tmp_path):
+    public = "https://one:7002", "https://two:7002"
+    assert await gateways_for(tmp_path, ["one", "two"], "one", public) == list(public)
+
+
+@open_bug("R20")
+async def test_also_if_it_is_not_set(tmp_path):
+    if await gateways_for(tmp_path, ["one", "two"], "one") == ["https://one:7002"]:
+        raise BugShows

@@ -30,7 +30,7 @@ def test_the_journal_lists_the_open_bugs_as_open():
 
 
 def test_each_that_has_been_shown_has_a_line_in_the_readme_and_an_expected_failure():
-    shown = {name for name in OPEN if not name.startswith("R")}
+    shown = {name for name in OPEN if not name.startswith("R") or name[:3] in ("R20", "R33")}
     assert shown <= linked((ROOT / "README.md").read_text())
     tests = "".join(path.read_text() for path in ROOT.glob("tests/**/test_*.py"))
     assert set(re.findall(r'open_bug\("(\w+)"\)', tests)) == {name.partition("-")[0] for name in shown}

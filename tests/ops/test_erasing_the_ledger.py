@@ -8,6 +8,7 @@ from kinmul.ops import configure
 from tests.ops.ledgers import configuration, running, until
 
 IDS = {"cohorts": "PATIENT-7", "id_blocks": "PATIENT-8"}
+PERIOD_S = 40
 
 
 @pytest.mark.parametrize("replicas", [1, 3])
@@ -20,7 +21,7 @@ def test_deleted_rows_leave_the_ledgers_files(tmp_path, replicas):
                     found.add(file.relative_to(tmp_path).parts[0])
         return found
 
-    config = configure.with_settings(configuration(replicas), ["policy.erase_within_s=10"])
+    config = configure.with_settings(configuration(replicas), [f"policy.erase_within_s={PERIOD_S}"])
     with running(config, tmp_path) as ledgers:
         for table, name in IDS.items():
             ledgers.ask(f"CREATE TABLE {table} AS SELECT unnest(ARRAY['{name}', 'KEPT'])::bytea AS iid")
@@ -28,5 +29,5 @@ def test_deleted_rows_leave_the_ledgers_files(tmp_path, replicas):
         until("all to have them", lambda: len(nodes_with(IDS["id_blocks"])) == replicas)
         for table in IDS:
             ledgers.ask(f"DELETE FROM {table} WHERE iid <> 'KEPT'")
-        until("none to have them", lambda: not nodes_with(*IDS.values()), 500)
+        until("none to have them", lambda: not nodes_with(*IDS.values()), 2 * PERIOD_S)
         assert len(nodes_with("KEPT")) == replicas

@@ -139,6 +139,14 @@ async def test_calls_wait_out_a_kill_and_a_restart(stores: Stores, store: Store)
     ]
 
 
+async def test_a_signed_url_outlasts_a_restart(stores: Stores, store: Store) -> None:
+    [(key, data)] = (await fill(store, "outlasting", 1)).items()
+    [[get]] = await download_urls(store, [key], 600)
+    stores.kill(NAME)
+    stores.start(NAME)
+    assert httpx.get(get, verify=stores.trust).content == data
+
+
 async def test_an_operators_own_s3_serves_in_place_of_the_nodes(stores: Stores) -> None:
     external = External(store_endpoint=stores.url(NAME), store_authority=stores.authority)
     config = msgspec.structs.replace(stores.config, nodes=(), external=external)

@@ -3,7 +3,8 @@
 import time
 
 from kinmul.bundled.postgres import damage
-from kinmul.bundled.postgres.server import KEPT_SEGMENTS, Server
+from kinmul.bundled.postgres.server import Server
+from kinmul.config import Config
 from kinmul.ledger import connect
 from kinmul.ledger.replicas import files, rewriting
 from kinmul.supervision.polling import Poll
@@ -12,6 +13,13 @@ from kinmul.supervision.polling import Poll
 _REST_SHARE, _LOG_SHARE = 1 / 4, 1 / 4
 _LOOKS, _LONGEST_LOOK_S = 16, 300  # in a period
 _SHORTEST_SEGMENT_S = 2  # each is sent whole to the standbys
+_MOST_SEGMENTS = 32  # each has 16 MB
+
+
+def kept_segments(config: Config) -> int:
+    """Of the log, for a replica that is away. A round must have the time to push them all out."""
+    fitting = int(_LOG_SHARE * config.policy.erase_within_s / _SHORTEST_SEGMENT_S) - 1
+    return max(1, min(_MOST_SEGMENTS, fitting)) if connect.is_replicated(config) else 0
 
 
 def keep_erasing(server: Server) -> None:
@@ -31,7 +39,7 @@ def _erase_if_due(server: Server) -> None:
             return
         rewriting.rewrite_sample_ids(config, node)
         files.hold_in_memory(config, node)
-        kept = KEPT_SEGMENTS if connect.is_replicated(config) else 0
+        kept = kept_segments(config)
         for _ in range(kept + 1):  # slowly, or a standby that is away for a moment would need a whole copy
             rewriting.end_segment(config, node)
             rewriting.remove_old_segments(config, node)

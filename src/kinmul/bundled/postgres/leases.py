@@ -58,9 +58,10 @@ class Lease:
         return self.value in self._etcd.read(_ALL_EMPTY).get("", "").splitlines()
 
     def _keep(self) -> None:
+        settings = json.dumps(patroni.shared_settings(self._server.config))
         while True:
             with contextlib.suppress(Unavailable):
-                self._etcd.put(patroni.CONFIG_KEY, json.dumps(patroni.SHARED_SETTINGS))  # etcd may be new
+                self._etcd.put(patroni.CONFIG_KEY, settings)  # etcd may be new
                 latest = self._etcd.read(_RUNS).get(self._name)
                 if self._etcd.swap({_RUNS + self._name: latest}, {_RUNS + self._name: self.run}):
                     self.previous_run = self.previous_run or latest

@@ -5,9 +5,11 @@ import shlex
 import sys
 from pathlib import Path
 
+from kinmul.bundled.postgres import erasing
 from kinmul.bundled.postgres import server as postgres
 from kinmul.bundled.postgres.etcd import Etcd
 from kinmul.bundled.postgres.server import Server
+from kinmul.config import Config
 from kinmul.ledger.connect import SUPERUSER
 from kinmul.supervision.credentials import Credentials
 from kinmul.supervision.private_files import write_private
@@ -18,23 +20,25 @@ HISTORY_KEY = PREFIX + "history"  # the timelines so far
 LEADER_KEY = PREFIX + "leader"
 _FAILOVER_KEY = PREFIX + "failover"
 
-SHARED_SETTINGS = {
-    "ttl": 20,
-    "loop_wait": 1,
-    "retry_timeout": 6,
-    "primary_start_timeout": 20,
-    "check_timeline": True,
-    # The primary's last position includes what no standby confirmed; `promotion` judges the lag.
-    "maximum_lag_on_failover": 1 << 62,
-    "postgresql": {
-        "use_pg_rewind": False,  # it overwrites the data in place; see `copying`
-        "use_slots": False,  # a slot would fill the primary's disk for a standby that is gone
-        "parameters": {
-            "max_connections": postgres.MAX_CONNECTIONS,
-            "wal_keep_size": f"{16 * postgres.KEPT_SEGMENTS}MB",
+
+def shared_settings(config: Config) -> dict[str, object]:
+    return {
+        "ttl": 20,
+        "loop_wait": 1,
+        "retry_timeout": 6,
+        "primary_start_timeout": 20,
+        "check_timeline": True,
+        # The primary's last position includes what no standby confirmed; `promotion` judges the lag.
+        "maximum_lag_on_failover": 1 << 62,
+        "postgresql": {
+            "use_pg_rewind": False,  # it overwrites the data in place; see `copying`
+            "use_slots": False,  # a slot would fill the primary's disk for a standby that is gone
+            "parameters": {
+                "max_connections": postgres.MAX_CONNECTIONS,
+                "wal_keep_size": f"{16 * erasing.kept_segments(config)}MB",
+            },
         },
-    },
-}
+    }
 
 
 def leader(etcd: Etcd) -> str | None:

@@ -21,7 +21,6 @@ from kinmul.supervision.children import Child, Children, NodeFailed, send, tree
 from kinmul.supervision.private_files import write_private
 
 MAX_CONNECTIONS = 1100  # ample: each coordinator opens a few, and workers never connect
-KEPT_SEGMENTS = 32  # of the log, for a replica that is away. Each has 16 MB
 DRAFT = "draft"  # begins the name of a data folder that is still being written, and is never trusted
 
 _SETTINGS = {
