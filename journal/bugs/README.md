@@ -11,7 +11,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1081 | [A block of a large table that goes blank under the running ledger is noticed only after some minutes](N1081-a-block-goes-blank-under-the-running-ledger.md) | a testing model |
 | N1132 | [Small jobs can wait behind larger ones, after 200 jobs beside one long job or behind a job that far outlasts its forecast](N1132-small-jobs-can-wait-behind-larger-ones.md) | a reviewing model |
 | N1133 | [On a pool of two machines, a textbook job waits for a third if one of them spoils every report](N1133-two-machines-and-a-spoiling-checker.md) | a reviewing model |
-| N1134 | [If the disks of most machines hang at once, a job can stand still for two minutes](N1134-most-disks-hang.md) | a reviewing model |
+| N1134 | [If the disks of nearly all machines hang at once, a job can stand still for two minutes](N1134-most-disks-hang.md) | a reviewing model |
 | N1135 | [Unless the operator sets a quota, one user can fill the store](N1135-one-user-can-fill-the-store.md) | a reviewing model |
 | N1136 | [If the other racks have only a worker or two, a job may not be done until the store is back](N1136-last-tiles-stay-in-one-rack.md) | a testing model |
 | N1168 | [A ledger that goes back to a very recent snapshot can lose audit entries of reads unnoticed](N1168-the-last-reads-can-leave-the-audit-log.md) | a reviewing model |
@@ -21,8 +21,6 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1201 | [After a power cut, a replicated ledger, or a store of four or more nodes, waits for every node](N1201-a-larger-store-waits-for-every-node.md) | a reviewing model |
 | N1202 | [Whoever takes over a worker can read and delete the whole store, and run code on the other workers](N1202-a-worker-holds-the-stores-key.md) | a reviewing model |
 | R30 | [An earlier client is not refused, and keeps its wrong answers](R30-an-old-client-keeps-its-wrong-answers.md) | a testing model |
-| R31 | [A worker's node that is stopped after `git pull` may not archive its last tiles](R31-a-node-stopped-after-git-pull.md) | a testing model |
-| R32 | [A store node does not notice a disk that hangs only for reads](R32-a-disk-that-hangs-only-for-reads.md) | a reviewing model |
 | N1014 | [`--align` can give too low kinships for a joint VCF of over 20 samples that keeps rejected sites as 0/0, or for its `.bed`](N1014-variant-sites-that-go-unseen.md) | a reviewing model |
 | N1170 | [Witnesses with empty disks outvote those that remember](N1170-emptied-witnesses-outvote-the-others.md) | a testing model |
 | N1171 | [Until a coordinator runs, a clean stop of the ledger counts as a crash](N1171-a-clean-stop-counts-as-a-crash.md) | a testing model |
@@ -35,7 +33,9 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
-| N761 | [PC-Relate can list strangers of a minority ancestry if most samples lack many of their markers; `--geno` avoids it](N761-markers-that-most-samples-lack.md) | simulation |
+| R31 | [A worker's node that is stopped after `git pull` may not archive its last tiles](R31-a-node-stopped-after-git-pull.md) | a testing model |
+| R32 | [A store node does not notice a disk that hangs only for reads](R32-a-disk-that-hangs-only-for-reads.md) | a reviewing model |
+| N761 | [PC-Relate lists strangers of a minority ancestry if most samples lack many of their markers](N761-markers-that-most-samples-lack.md) | simulation |
 | N161 | [Without TLS, whoever takes a stopped node's port hears signed requests](N161-an-impostor-hears-signed-requests.md) | a reviewing model |
 | N911 | [After all store nodes were down, one that does not return stops the replicated store](N911-the-store-waits-for-a-dead-node.md) | a testing model |
 | N912 | [A deleted cohort's sample IDs stay in the ledger's files beyond `policy.erase_within_s`](N912-deleted-ids-stay-in-the-ledgers-log.md) | a testing model |
@@ -317,8 +317,8 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | T5 | [A store node that returns may be the last to erase](T5-a-returning-node-erases-late.md) | a reviewing model |
 | T6 | [Tests that may fail by chance](T6-tests-that-may-fail-by-chance.md) | a reviewing model |
 | N234 | [A result of a cohort that was once shared with everyone reaches a group's later members](N234-a-group-passes-a-deleted-cohort-on.md) | a testing model |
-| N355 | [`--method gcta` counts markers with one allele](N355-gcta-counted-monomorphic-markers.md) | a reviewing model |
-| N356 | [One machine that joins gets every job refused](N356-a-machine-that-joins-gets-jobs-refused.md) | a reviewing model |
+| N355 | [`--method gcta` counts markers with one allele, which GCTA leaves out](N355-gcta-counted-monomorphic-markers.md) | a reviewing model |
+| N356 | [one machine that joins gets every job refused](N356-a-machine-that-joins-gets-jobs-refused.md) | a reviewing model |
 | N282 | [A colleague's job keeps an erased user's genotypes](N282-a-colleagues-job-keeps-erased-genotypes.md) | a testing model |
 | N345 | [A sample with few calls has dozens of relatives, and the worse duplicate is kept](N345-few-calls-make-relatives.md) | a testing model |
 | N346 | [The web page searches only the closest pairs, and rounds ties its own way](N346-the-page-searches-only-the-closest-pairs.md) | a testing model |
