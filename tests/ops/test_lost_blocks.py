@@ -10,7 +10,7 @@ import subprocess
 import psycopg
 import pytest
 
-from kinmul.bundled.postgres import blocks, commit_log, damage, erasing
+from kinmul.bundled.postgres import blanks, blocks, commit_log, damage, erasing
 from kinmul.bundled.postgres.server import Server, programs, unprivileged
 from kinmul.ledger import connect
 from kinmul.ledger.replicas import files, positions
@@ -86,6 +86,24 @@ def test_a_block_with_rows_is_missed(server, how):
     with (server.data / heap).open("r+b") as file:
         file.write(bytes(8192)) if how == "zeroed" else file.truncate(8192)
     assert damage.examine(server) and not server.has_data
+
+
+@pytest.mark.parametrize("how", ["table gone", "index gone", "index empty"])
+def test_a_whole_file_is_missed(server, how):
+    file = server.data / files_of(server)[how.startswith("index")]
+    file.unlink() if how.endswith("gone") else file.write_bytes(b"")
+    with connected(server):
+        assert until("a verdict", lambda: damage.examine_running(server)) and not server.has_data
+    assert str(file) in server.damage.read_text()
+
+
+def test_files_that_are_dropped_just_after_they_were_listed_are_not_missed(server):
+    with connected(server) as connection:
+        said = until("the list", lambda: files.ask(server.config, server.node))
+        for statement in "DROP TABLE keyless", "CHECKPOINT", "VACUUM FULL t":
+            connection.execute(statement)
+        assert len(blanks.absent_files(server, said.tables)) >= 3
+        assert not damage._lost_files(server, said)
 
 
 def test_a_torn_block_of_the_index_accuses_nothing(server):

@@ -22,6 +22,19 @@ def lost(server: Server, heap: str, indexes: Sequence[str]) -> set[tuple[str, in
     return {(file, block) for file, search in searches.items() for block in _unlogged(server, file, search)}
 
 
+def absent_files(server: Server, tables: Sequence[Sequence[str]]) -> set[str]:
+    """Those that are gone, and the indexes that are empty. Even a new index has a block."""
+    absent = set()
+    for _, heap, *indexes in tables:
+        for file in heap, *indexes:
+            try:
+                if not (server.data / file).stat().st_size and file != heap:
+                    absent.add(file)
+            except FileNotFoundError:
+                absent.add(file)
+    return absent
+
+
 def _unlogged(server: Server, file: str, search: Callable[[], set[int]]) -> set[int]:
     """A block that has changed since the last checkpoint need not be in its file yet. The log has it."""
     if not search():

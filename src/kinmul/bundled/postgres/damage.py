@@ -31,7 +31,7 @@ def examine(server: Server) -> bool:
     """
     examine_commit_log(server)
     for table, heap, *indexes in _listed(server) if _is_whole(server) else ():
-        # A table may be dropped, or the whole folder replaced. PostgreSQL itself reports a file that is gone.
+        # A table may be dropped, or the whole folder replaced. `_lost_files` tells that from a loss.
         with contextlib.suppress(FileNotFoundError, NodeFailed):
             if (lost := blanks.lost(server, heap, indexes)) and (
                 lost := lost & blanks.lost(server, heap, indexes)
@@ -98,8 +98,17 @@ def _ask_postgres(server: Server) -> files.Files | None:
     if said := files.ask(server.config, server.node):
         if said.checksum_failures and server.has_data and connect.is_replicated(server.config):
             _mark(server, f"a block in {server.data} has failed its checksum")
+        if lost := _lost_files(server, said):
+            _mark(server, f"the ledger's file {server.data / min(lost)} is missing or empty")
         _note_tables(server, said.tables)
     return said
+
+
+def _lost_files(server: Server, said: files.Files) -> set[str]:
+    """A dropped table's files go only after PostgreSQL has ceased to list them, so it is asked again."""
+    absent = blanks.absent_files(server, said.tables)
+    again = files.ask(server.config, server.node) if absent and server.has_data else None
+    return absent & blanks.absent_files(server, again.tables) if again else set()
 
 
 def _note_tables(server: Server, tables: list[list[str]]) -> bool:
