@@ -541,3 +541,4 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1055 | [A list can replace a part of SAIGE's matrix, or of saved components](N1055-a-list-replaces-saiges-ids.md) | a reviewing model |
 | N1204 | [A sound primary of the ledger is replaced if its supervisor gets no processor for 4 s](N1204-a-starved-supervisor-loses-its-lease.md) | a reviewing model |
 | N1205 | [A store node whose files are all empty never heals, and a power cut then stops the store](N1205-a-store-node-whose-files-are-all-empty.md) | a testing model |
+| N1500 | [A ledger's replica that has lost one file is elected, and stops the service](N1500-a-replica-that-lacks-a-file-leads.md) | a testing model |
