@@ -51,8 +51,9 @@ Three things cannot all be had: confirming without the store, answering after a 
 
 It applies to every ledger but the replicated one, wherever the coordinators are: one on another machine can be away too.
 
-- The ledger names up to five answering workers, off its own machine and on as many others as there are.
+- The ledger names up to six answering workers, off its own machine and on as many others as there are. Of several racks, none gets more than half. Five cannot be shared so between two racks ([N1460](bugs/N1460-a-rack-takes-most-witnesses.md)). Four can, but then only one may be away after a crash.
 - At least half must know a note's number before its change is confirmed. After a crash, more than half must be heard, and the store too.
+- A witness that remembers no number has no vote, unless all are heard. Every worker is told the ledger's number once, when it or the ledger has started anew. That gives it its vote, and its answer can still show an old ledger ([N1170](bugs/N1170-emptied-witnesses-outvote-the-others.md)).
 - A new choice counts alone only once a later mark is stored, since every disk that names the former ones is then known as old. Until then a note needs both groups. The first sketch had nobody count meanwhile, and a store that died in that moment would have stopped all changes.
 - A disk that was stopped cleanly has everything of its run. It dismisses its witnesses at the next start, so that run stores a mark before it confirms anything, and a cold copy is known by the store alone. An unlogged table tells a stop from a crash, also on an operator's PostgreSQL, and needs no hook in any node.
 - The only coordinator stands in for them if it has outlived the crash. `kinmul up` reads their files, since its workers may come back under other names.
@@ -60,11 +61,11 @@ It applies to every ledger but the replicated one, wherever the coordinators are
 
 ## How it was checked
 
-`tests/integrity/test_every_order.py` runs the real code through every order of faults with three workers: some 10,000 states with three numbers and one restart, and 13,000 with two and two. Four weakened rules each give a counterexample. Three numbers with two restarts was ended unfinished after six minutes.
+`tests/integrity/test_every_order.py` runs the real code through every order of faults with three workers: some 10,000 states with three numbers and one restart, and 13,000 with two and two. With the calls to new workers, three numbers were not done in 400 s, so those runs take the worst outcome of such calls, and a shorter one makes them. Four weakened rules each give a counterexample. Three numbers with two restarts was ended unfinished after six minutes.
 `test_every_election.py` does the same for three replicas, with the real rules of election and a model of the rest.
 
 ## What it costs, and what remains
 
-After a power cut the service waits for three of five workers. If they never return, as under Slurm, it takes `accept-loss`. While the store and most witnesses are away, changes get a 503. So do those beside a full Ceph or S3 without workers, though a deletion still makes room.
+After a power cut the service waits for four of six workers. If they never return, as under Slurm, it takes `accept-loss`. While the store and most witnesses are away, changes get a 503. So do those beside a full Ceph or S3 without workers, though a deletion still makes room.
 
-A witness that returns without its disk counts as heard, since waiting could bring nothing back. If all that knew of a change have lost their disks too, nothing is noticed. Nor is it if a machine goes back with its memory while the store is away.
+If all that knew of a change have lost their disks too, nothing is noticed. If most witnesses go back with the ledger while the others are away, it answers until one of those returns: that start looks exactly like a power cut which two workers did not survive. Waiting for all six would close this, and would stop the service after every such power cut. Nor is it noticed if a machine goes back with its memory while the store is away.

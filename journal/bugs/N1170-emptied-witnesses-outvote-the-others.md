@@ -1,9 +1,13 @@
 # N1170: Witnesses with empty disks outvote those that remember
 
-Status: open. Found by a testing model.
+Status: fixed. Found by a testing model.
 
 **How it showed.** The ledger's machine returned from a snapshot, three of five witnesses on an empty disk, and the other two a little later. An accepted job was `not-found`, and `doctor` passed.
 
 **Cause.** N1160 counted any answer, dropped those that came after the quorum, and never asked the silent ones again.
 
-**Test.** `tests/open_bugs/test_awaited_workers.py` is expected to fail.
+**Fix.** A witness that remembers no number has no vote, unless all are heard. Every worker is asked once in each run of the ledger, also one that was dismissed meanwhile, and is then told the present number. Each answer is held against the ledger, however late it comes.
+
+**Test.** The last four in `tests/integrity/test_quorums.py`.
+
+**Cost.** Two small calls to each worker when it, the ledger or a coordinator starts. After a crash a frozen witness delays the service by 2 s. [What remains](../workers-as-witnesses.md#what-it-costs-and-what-remains) takes old disks on most witnesses too.

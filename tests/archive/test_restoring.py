@@ -21,10 +21,15 @@ def test_a_restored_cluster_computes_unarchived_tables_from_deleted_cohorts(
         with store_down(origin):
             expected = one_of_each_kind(origin, *cohorts)
             digests = [each.job.result().manifest.chunks for each in expected]
-            for cohort in cohorts:  # while workers are there to witness it
-                cohort.delete()
-            for node in origin.workers:
-                node.wipe()
+            with origin.holding():
+                for node in origin.workers:
+                    node.wipe()
+                for node in origin.workers:  # empty, and only to witness the deletions
+                    node.restart()
+                for cohort in cohorts:
+                    cohort.delete()
+                for node in origin.workers:
+                    node.wipe()
         with (archive := Archive(tmp_path)).locked(writing=True):
             report = asyncio.run(transfer.back_up(origin.config, archive, progress=lambda *_: None))
         assert report.unarchived and not report.lost

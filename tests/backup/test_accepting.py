@@ -7,7 +7,7 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 from msgspec.structs import replace
 
-from kinmul.config import External
+from kinmul.config import External, Node
 from kinmul.coordinator import maintenance
 from kinmul.integrity import accepting, agreement, deletions, marks
 from kinmul.ops import doctor
@@ -162,6 +162,19 @@ async def test_a_copy_of_ups_folder_does_not_get_the_originals_s3(desk: Desk, mo
     monkeypatch.setattr("socket.gethostname", lambda: "another")
     await desk.ledger.marks.settle(config)
     assert (await desk.ledger.marks.position()).is_copy
+
+
+@pytest.mark.parametrize("new", ["port", "folder", "port and folder"])
+async def test_ups_ledger_is_a_copy_only_in_another_folder_on_another_port(desk: Desk, monkeypatch, new: str):  # noqa: F811
+    store = Node(name="store-0", role="store", host="127.0.0.1", port=1)
+    config = replace(desk.server.config, nodes=(*desk.server.config.nodes, store))
+    await desk.ledger.marks.settle(config)
+    if "port" in new:
+        monkeypatch.setattr("kinmul.ledger.marks._address", lambda _: "127.0.0.1:2")
+    if "folder" in new:
+        monkeypatch.setattr("socket.gethostname", lambda: "another")
+    await desk.ledger.marks.settle(config)
+    assert (await desk.ledger.marks.position()).is_copy == (new == "port and folder")
 
 
 async def test_a_dump_from_before_the_upgrade_is_known_under_a_copy_of_the_configuration(site: Site):

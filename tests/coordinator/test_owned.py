@@ -41,6 +41,15 @@ def test_a_worker_that_takes_no_tasks_is_no_loss_that_the_pool_can_bear(unfit):
     assert workers.bearable_losses == 0
 
 
+@pytest.mark.parametrize("remembered", [[], ["old"]], ids=["restored", "registered here"])
+def test_a_quarantined_workers_machine_is_awaited_only_if_this_pool_has_had_it(remembered):
+    blank = {field.name: field.type() for field in msgspec.structs.fields(Member) if field.required}
+    new, old = (Member(**blank | {"name": name, "machine": name}) for name in ("new", "old"))
+    workers = Pool("one", Mock(), 1e8)
+    workers.set_members([new, msgspec.structs.replace(old, quarantined="it miscomputed")], remembered)
+    assert workers.topology.machines == {"new", *remembered}
+
+
 async def test_workers_are_missed_when_calls_to_them_neither_fail_nor_return():
     """As when packets vanish. Another coordinator then takes its jobs, which test_changing_pool.py holds."""
     answers = [msgspec.msgpack.encode(Report())]

@@ -135,11 +135,15 @@ def strike(cluster: Cluster, recorder: Recorder, absent: Node, rounds: Sequence[
             with struck(recorder, each.store, cluster.role("store")):
                 jobs = hoarder.hoard(*cohorts)
                 victims = sorted(workers, key=lambda node: -len(list(node.dir.glob("*/tiles/*"))))
-                others = [node for role in each.others for node in cluster.role(role)]
+                others = [node for role in each.others if role != "ledger" for node in cluster.role(role)]
                 with struck(recorder, "kill", others) if others else contextlib.nullcontext():
                     bounce(recorder, each.kind, victims[: each.workers])
-                if "ledger" not in each.others:  # that is not used until the store has shown it to be current
-                    cluster.wait_for_state("live", *workers)  # by now a new coordinator has collected garbage
+                cluster.wait_for_state("live", *workers)  # by now a new coordinator has collected garbage
+                if (
+                    "ledger" in each.others
+                ):  # last, since nothing is answered from then until the store is back
+                    with struck(recorder, "kill", [*others, *cluster.role("ledger")]):
+                        bounce(recorder, each.kind, victims[: each.workers])
             if each.again:
                 wait_until(lambda jobs=jobs: hoarder.sees_a_repair(jobs), "a repair")
                 bounce(recorder, each.kind, victims[: each.workers])

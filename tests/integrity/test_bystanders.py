@@ -15,6 +15,7 @@ from kinmul.integrity.bystanders import Bystander, Caller
 from kinmul.integrity.witness import Witness
 from kinmul.ledger.database import servers_reached
 from kinmul.net import http, tls
+from kinmul.ops import up
 from tests.ledger.conftest import desk, server  # noqa: F401 (fixtures)
 
 
@@ -30,8 +31,8 @@ def store():
 
 def pool_of(*hosts, port=0):
     workers = {
-        f"w{index}": SimpleNamespace(name=f"w{index}", host=host, machine=host, port=port, protocol=19)
-        for index, host in enumerate(hosts)
+        name: SimpleNamespace(name=name, actor=name, host=host, machine=host, rack="", port=port, protocol=19)
+        for name, host in ((f"w{index}", host) for index, host in enumerate(hosts))
     }
     return SimpleNamespace(running_workers=lambda: workers, answering_workers=lambda: workers)
 
@@ -46,6 +47,7 @@ async def coordinator_beside(desk, store, routes):  # noqa: F811
     try:
         yield Witness(ledger, store, pool=pool)
     finally:
+        await asyncio.gather(*pool.calls)
         await caller.close()
         await worker.close()
 
@@ -108,6 +110,49 @@ async def test_after_a_clean_stop_it_needs_no_worker(desk, store, tmp_path):  # 
     assert (await desk.open().marks.position()).compared
 
 
+async def test_a_command_knows_a_clean_stop_from_a_crash_without_a_coordinator(desk, store, tmp_path):  # noqa: F811
+    await confirm_without_a_mark(desk, store, tmp_path)
+    desk.server.stop()
+    desk.server.start()
+    assert await marks.accept_loss(desk.open().marks, store, prepare := AsyncMock()) == ""
+    prepare.assert_not_awaited()
+    await marks.compare(desk.open().marks, store)
+
+
+@pytest.mark.parametrize("folder", [".", "empty"])
+async def test_no_worker_vouches_for_a_ledger_while_the_store_is_away(desk, store, tmp_path, folder):  # noqa: F811
+    await confirm_without_a_mark(desk, store, tmp_path)
+    crash(desk)
+    routes = Bystander(desk.server.config, tmp_path / folder).routes()
+    async with coordinator_beside(
+        desk, Mock(keys=AsyncMock(side_effect=Unavailable("away"))), routes
+    ) as witness:
+        with pytest.raises(Unavailable, match="away"):
+            await witness.round()
+        await witness._ledger._vouch()
+    assert not (await desk.open().marks.position()).compared
+
+
+async def test_up_finds_the_files_of_workers_that_ran_on_an_operators_ray(desk, store, tmp_path):  # noqa: F811
+    (folder := tmp_path / "machine" / "w0").mkdir(parents=True)
+    await confirm_without_a_mark(desk, store, folder)
+    crash(desk)
+    own = External(
+        store_endpoint="http://127.0.0.1:1", ray_address="127.0.0.1:1", ray_directory=str(tmp_path)
+    )
+    config = replace(desk.server.config, external=own)
+    folders = up._Cluster(config, tmp_path, Mock())._workers_folders()
+    await asyncio.to_thread(agreement.consult_folders, config, folders)
+    assert not (await desk.ledger.marks.position()).awaits_bystanders
+
+
+async def test_without_a_pool_as_for_the_replicated_ledger_no_change_needs_a_worker(desk, store):  # noqa: F811
+    await (witness := Witness(desk.open().marks, store)).round()
+    for is_job in True, False:
+        await witness.witnessed(is_job=is_job)
+    assert (at := await desk.ledger.marks.position()).confirmed > at.stored
+
+
 async def test_a_stranger_at_a_workers_port_neither_witnesses_nor_raises_an_alarm(desk, store):  # noqa: F811
     async def boast(_):
         return http.Reply(200, b"999999999999999999 0")
@@ -159,7 +204,7 @@ def pool_witness_of(workers, store_host="own", caller=None):
         ("own own", "own", "w0 w1"),
         ("own own", "s3", ""),
         ("own a", "own", "w1"),
-        ("a a a a a b b c", "s3", "w0 w1 w5 w6 w7"),
+        ("a a a a a b b c", "s3", "w0 w1 w2 w5 w6 w7"),
     ],
 )
 async def test_they_are_chosen_off_the_ledgers_machine_and_apart(hosts, store_host, chosen):
@@ -171,8 +216,7 @@ async def test_they_are_chosen_off_the_ledgers_machine_and_apart(hosts, store_ho
 async def test_a_frozen_worker_is_not_called_while_enough_others_answer():
     workers, caller = pool_of("a", "b", "c"), Mock(exchange=AsyncMock(return_value=0))
     workers.answering_workers = pool_of("a", "b").answering_workers
-    at = Mock(
-        bystanders=["w0", "w1", "w2"], former_bystanders=[], bystanders_are_new=False, has_leapt_over=bool
-    )
+    at = Mock(bystanders=["w0", "w1", "w2"], former_bystanders=[], bystanders_are_new=False)
+    at.issued, at.has_leapt_over = 1, bool
     assert await pool_witness_of(workers, caller=caller).tell(at, insist=True)
-    assert sorted(call.args[0].name for call in caller.exchange.await_args_list) == ["w0", "w1"]
+    assert {call.args[0].name for call in caller.exchange.await_args_list} == {"w0", "w1"}

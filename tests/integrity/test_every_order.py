@@ -3,6 +3,9 @@
 The real coordinator's code runs on a simulated ledger, a store and three workers. The ledger's machine stops
 or crashes, and starts on its own disk, on a copy from any moment, or on an empty one. The coordinator's
 folder is no help. At each step the store may be away or full, and any of the workers may be away.
+
+The calls that nobody waits for only add to what workers know, and multiply the states. So the longer histories
+take their worst outcome instead: every worker has a vote, and has learnt nothing.
 """
 
 import asyncio
@@ -27,8 +30,12 @@ from tests import quick
 from tests.integrity.rows import Rows
 from tests.integrity.world import Loop
 
-WORKERS = {name: SimpleNamespace(name=name, host=name, machine=name, protocol=19) for name in "abc"}
+WORKERS = {
+    name: SimpleNamespace(name=name, actor=name, host=name, machine=name, rack="", protocol=19)
+    for name in "abc"
+}
 GROUPS = ["".join(group) for size in range(4) for group in itertools.combinations(WORKERS, size)]
+ON_EVERY_DISK = -1  # a number that gives a worker its vote, and no knowledge
 CONFIG = SimpleNamespace(nodes_of=lambda _: (), store_urls=["http://store"])
 
 
@@ -38,6 +45,7 @@ class State:
 
     most_numbers: int  # in one history. Each mark and each note takes one
     most_restarts: int
+    tells_newcomers: bool = True
     rows: Rows = field(default_factory=lambda: Rows("0"))
     lacks: bool = False  # a confirmed change
     old: tuple[Rows, bool] | None = None  # a copy of the disk, and whether that lacks one
@@ -114,14 +122,16 @@ class State:
             return None
         if number > (before := self.remembered.get((worker.name, ledger), 0)):
             self.remembered = self.remembered | {(worker.name, ledger): number}
-        return before
+        return before if self.tells_newcomers else before or ON_EVERY_DISK
 
     async def serve(self, up, store, *, changes):
         """The coordinator does its duties beside these workers, and then perhaps takes a change."""
         self.up, self.store, has_store, ledger = up, store, store != "away", marks.Marks(self)
         ledger.state.seen, ledger.state.used = Counter(self.seen), {*self.used}
-        witness = Witness(ledger, self, pool=pool_witness.PoolWitness(CONFIG, "own", ledger, self, self))
-        answers = False
+        pool = pool_witness.PoolWitness(CONFIG, "own", ledger, self, self)
+        if not self.tells_newcomers:
+            pool.tell_newcomers = lambda _: None
+        witness, answers = Witness(ledger, self, pool=pool), False
         with contextlib.suppress(Unavailable):
             await (witness.round() if has_store else witness._apply_recorded_mismatch())
         with contextlib.suppress(Unavailable):
@@ -133,6 +143,7 @@ class State:
                 await asyncio.gather(witness.witnessed(), *([witness.round()] if has_store else []))
                 self.old = self.old and (self.old[0], True)
                 self.marks |= {"something was confirmed"}
+        await asyncio.gather(*pool.calls)
         self.seen, self.used = dict(+ledger.state.seen), frozenset(ledger.state.used)
         return answers
 
@@ -178,8 +189,8 @@ async def steps_from(state):
                 yield f"{end}, {disk} disk, the coordinator {coordinator}", after
 
 
-async def explore(numbers, restarts):
-    waiting, known = [(State(numbers, restarts), ())], set()
+async def explore(numbers, restarts, tells_newcomers=False):
+    waiting, known = [(State(numbers, restarts, tells_newcomers), ())], set()
     for state, history in waiting:
         try:
             async for step, after in steps_from(state):
@@ -201,9 +212,9 @@ def every_state(monkeypatch, caplog, pytestconfig):
         yield lambda *limits: runner.run(explore(*limits))
 
 
-@pytest.mark.parametrize(("numbers", "restarts"), [(3, 1), (2, 2)])
-def test_no_order_of_faults_lets_an_old_or_empty_ledger_answer(every_state, numbers, restarts):
-    states = every_state(numbers, restarts)
+@pytest.mark.parametrize("limits", [(3, 1, False), (2, 2, False), (2, 1, True)], ids=str)
+def test_no_order_of_faults_lets_an_old_or_empty_ledger_answer(every_state, limits):
+    states = every_state(*limits)
     assert any(each.lacks for each in states) and any(
         each.rows.confirmed > each.rows.stored for each in states
     )

@@ -63,8 +63,10 @@ class Mark(NamedTuple):
 
 
 async def compare(ledger: Marks, store: Store) -> tuple[Position, list[Mark]]:
-    """Raises `Mismatch`, but only on answers from both. It writes nothing, so a full store passes."""
-    at = await ledger.position()
+    """Raises `Mismatch`, but only on answers from both. It stores nothing, so a full store passes."""
+    if (at := await ledger.position()).awaits_bystanders:
+        await ledger.dismiss_if_stopped(at)
+        at = await ledger.position()
     if why := recalled(at):
         raise Mismatch(why)
     held = await _held(store, at)

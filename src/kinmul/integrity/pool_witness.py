@@ -5,18 +5,22 @@ than half must be heard before the ledger is used. So one who is heard knows of 
 """
 
 import asyncio
+import contextlib
 from collections import Counter
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from typing import Protocol
 from urllib.parse import urlsplit
 
 from kinmul.config import Config
+from kinmul.errors import Unavailable
 from kinmul.integrity.bystanders import Caller
 from kinmul.ledger.marks import Marks, now
 from kinmul.ledger.witnessing import Position
+from kinmul.planning.topology import rack_of, spread
 from kinmul.protocol.members import Member
 
-BYSTANDERS = 5  # at most, so that two may be away
+BYSTANDERS = 6  # at most. It is even, so that each of two racks can have half
+CALLS_A_ROUND = 32  # to workers that have joined, so that a large pool does not hold a coordinator up
 ABSENT_S = 10.0  # after which one is dismissed even if no other worker can take its place
 _FROM_PROTOCOL = 19
 
@@ -34,15 +38,22 @@ def is_witnessed(at: Position, told: Collection[str]) -> bool:
     return all(group and 2 * len({*group} & {*told}) >= len(group) for group in groups)
 
 
-def is_consulted(at: Position, heard: Collection[str]) -> bool:
-    return 2 * len({*at.bystanders} & {*heard}) > len(at.bystanders)
+def is_consulted(at: Position, remembered: Mapping[str, int]) -> bool:
+    """One that remembers no number may be on an empty disk. It has no vote while another is not heard."""
+    numbers = [remembered[name] for name in at.bystanders if name in remembered]
+    return len(numbers) == len(at.bystanders) or 2 * sum(map(bool, numbers)) > len(at.bystanders)
 
 
-async def hold_against(ledger: Marks, at: Position, remembered: Mapping[str, int]) -> None:
-    """Records a loss that any of these workers knows of. If they are enough, nobody waits for the others."""
-    await ledger.heed(at.ledger, remembered.values())
-    if is_consulted(at, remembered):
-        await ledger.consulted(at, were_heard=True)
+def choose(preferred: Iterable[Member]) -> list[str]:
+    """Spreads them over racks and machines. If there are several racks, none gets more than half."""
+    in_rack, turns = Counter[str](), dict[str, int]()
+    for worker in spread(preferred):
+        in_rack[rack_of(worker)] += 1
+        turns[worker.name] = in_rack[rack_of(worker)]
+    sizes = sorted(in_rack.values())
+    most = sum(sizes[:-1]) or BYSTANDERS  # of the largest rack: as many as all others have
+    in_turn = sorted((name for name in turns if turns[name] <= most), key=turns.__getitem__)
+    return sorted(in_turn[:BYSTANDERS])
 
 
 class PoolWitness:
@@ -54,75 +65,101 @@ class PoolWitness:
         stores = {_machine(urlsplit(url).hostname or "") for url in config.store_urls}
         self._is_one_machine = stores <= {self._ledgers_machine}
         self._absent_since: dict[str, float] = {}
-        self._calls: dict[asyncio.Task[int | None], str] = {}  # with the worker's name
+        self._told: set[tuple[str, str]] = set()  # a run of the ledger, and a worker's process
+        self._attempts = Counter[str]()  # to tell each of the other workers
+        self.calls: dict[asyncio.Task[bool | None], str] = {}  # under way, with the worker's name
 
     async def review(self, at: Position) -> bool:
         """Replaces those that do not answer. True if a mark is needed before the present ones count."""
-        answering = self._workers.answering_workers()
+        answering = self._answering()
         absent = (name for name in at.bystanders if name not in answering)
         self._absent_since = {name: self._absent_since.get(name, now()) for name in absent}
         awaited = [name for name, since in self._absent_since.items() if now() - since < ABSENT_S]
-        chosen = sorted([*self._best(answering.values(), at.bystanders), *awaited][:BYSTANDERS])
+        able = sorted(answering.values(), key=lambda each: (each.name not in at.bystanders, each.name))
+        able += await self._find(awaited)
+        apart = [each for each in able if _machine(each.host) != self._ledgers_machine]
+        chosen = choose(able if self._is_one_machine and not apart else apart)
         if chosen != at.bystanders:
             await self._ledger.appoint(at, chosen)
         return chosen != at.bystanders or at.bystanders_are_new
 
     async def tell(self, at: Position, *, insist: bool) -> bool:
-        """True once enough of them remember the ledger's last number, and none misses one before it.
+        """True once enough of them remember the ledger's last number. The other calls go on by themselves.
 
         With `insist`, those that have not answered lately are called too, if the others are too few.
         """
         names, answering = {*at.bystanders, *at.former_bystanders}, self._workers.answering_workers()
-        if is_witnessed(at, answering):
-            workers = [answering[name] for name in names & answering.keys()]
-        else:
-            workers = await self._find(names) if insist else []
-        had = await self._exchange(workers, at, at.issued, is_witnessed)
-        if lost := [*filter(at.has_leapt_over, had.values())]:
-            await self._ledger.heed(at.ledger, lost)
-        return not lost and is_witnessed(at, had)
+        workers = [answering[name] for name in names & answering.keys()]
+        if not is_witnessed(at, answering):
+            if not insist:
+                return False
+            workers += await self._find(names - answering.keys() - {*self.calls.values()})
+        calls = {self._call(each, at): each.name for each in workers}
+        waiting, told = {*calls}, set[str]()
+        while waiting and not is_witnessed(at, told):
+            done, waiting = await asyncio.wait(waiting, return_when=asyncio.FIRST_COMPLETED)
+            if any(call.result() is False for call in done):
+                return False
+            told |= {calls[call] for call in done if call.result()}
+        return is_witnessed(at, told)
+
+    def tell_newcomers(self, at: Position) -> None:
+        """Tells each worker once how far a ledger in use has come, without waiting for any.
+
+        So one on an empty disk gets its vote back, and one that was away can still show the ledger to be old.
+        """
+        answering, called = self._answering(), {*self.calls.values()}
+        self._told &= {(at.run, each.actor) for each in answering.values()}
+        new = [name for name, each in answering.items() if (at.run, each.actor) not in self._told]
+        self._attempts = Counter({name: self._attempts[name] for name in new})
+        due = sorted({*new} - called, key=lambda name: (name not in at.bystanders, self._attempts[name]))
+        for name in due[:CALLS_A_ROUND]:
+            self._attempts[name] += 1
+            self._call(answering[name], at)
 
     async def consult(self, at: Position) -> None:
         """Holds a ledger that has crashed against what they remember."""
-        had = await self._exchange(await self._find(at.bystanders), at, 0, is_consulted)
-        await hold_against(self._ledger, at, had)
+        workers = await self._find(at.bystanders)
+        numbers = await asyncio.gather(*(self._caller.exchange(each, at.ledger, 0) for each in workers))
+        answers = zip(workers, numbers, strict=True)
+        await hold_against(self._ledger, at, {each.name: had for each, had in answers if had is not None})
 
-    def _best(self, answering: Collection[Member], present: Collection[str]) -> list[str]:
-        """Off the ledger's machine, on as many others as can be. Among equals, the present ones stay."""
-        able = [each for each in answering if each.protocol >= _FROM_PROTOCOL]
-        apart = [each for each in able if _machine(each.host) != self._ledgers_machine]
-        candidates = able if self._is_one_machine and not apart else apart
-        on_machine, ranks = Counter[str](), {}
-        for each in sorted(candidates, key=lambda each: (each.name not in present, each.name)):
-            on_machine[each.machine] += 1
-            ranks[each.name] = on_machine[each.machine]
-        return sorted(ranks, key=ranks.__getitem__)
+    def _answering(self) -> dict[str, Member]:
+        answering = self._workers.answering_workers()
+        return {name: each for name, each in answering.items() if each.protocol >= _FROM_PROTOCOL}
 
     async def _find(self, names: Collection[str]) -> list[Member]:
-        """Their addresses. A silent one is left out while a call to it is under way, so that none pile up."""
-        known = {each.name: each for each in await self._ledger.workers(names)}
+        known = {each.name: each for each in await self._ledger.workers(names)} if names else {}
         known |= self._workers.running_workers()
-        called = {name for call, name in self._calls.items() if not call.done()}
-        spared = called - self._workers.answering_workers().keys()
-        return [known[name] for name in names if name in known and name not in spared]
+        return [known[name] for name in names if name in known]
 
-    async def _exchange(
-        self,
-        workers: list[Member],
-        at: Position,
-        number: int,
-        is_enough: Callable[[Position, Collection[str]], bool],
-    ) -> dict[str, int]:
-        """The number that each had before. Once that is enough, the other calls go on by themselves."""
-        calls = {
-            asyncio.create_task(self._caller.exchange(each, at.ledger, number)): each.name for each in workers
-        }
-        self._calls = {call: name for call, name in self._calls.items() if not call.done()} | calls
-        waiting, had = {*calls}, dict[str, int]()
-        while waiting and not is_enough(at, had):
-            done, waiting = await asyncio.wait(waiting, return_when=asyncio.FIRST_COMPLETED)
-            had |= {calls[call]: answer for call in done if (answer := call.result()) is not None}
-        return had
+    def _call(self, worker: Member, at: Position) -> asyncio.Task[bool | None]:
+        self.calls[call := asyncio.create_task(self._tell(worker, at))] = worker.name
+        call.add_done_callback(self.calls.pop)
+        return call
+
+    async def _tell(self, worker: Member, at: Position) -> bool | None:
+        """False if the worker shows the ledger to be old, and None if it does not answer.
+
+        At first it is only asked, or an old ledger's number could replace the evidence against that ledger.
+        """
+        with contextlib.suppress(Unavailable):
+            for number in [at.issued] if (at.run, worker.actor) in self._told else [0, at.issued]:
+                if (had := await self._caller.exchange(worker, at.ledger, number)) is None:
+                    return None
+                is_suspect = at.has_leapt_over(had) or (not number and had > at.issued)
+                if is_suspect and await self._ledger.heed(at.ledger, [had]):
+                    return False
+            self._told.add((at.run, worker.actor))
+            return True
+        return None
+
+
+async def hold_against(ledger: Marks, at: Position, remembered: Mapping[str, int]) -> None:
+    """Records a loss that any of these workers knows of. If they are enough, nobody waits for the others."""
+    await ledger.heed(at.ledger, remembered.values())
+    if is_consulted(at, remembered):
+        await ledger.consulted(at, were_heard=True)
 
 
 def _machine(host: str) -> str:

@@ -155,6 +155,8 @@ class Witness:
                 at = await self._ledger.position()
         self._state.found_on_record(marks.recalled(at) or at.lacking or "")
         self._act()
+        if self._pool and at.compared and at.issued and not self._state.refusal:
+            self._pool.tell_newcomers(at)
 
     def _note_soon(self) -> None:
         if self._noting is None or self._noting.done():  # in a context of its own, so on no user's behalf

@@ -252,14 +252,20 @@ class Marks:
         """If this coordinator has seen the ledger further on, it notes that there for all others to see."""
         return await self._read(_READ, {})
 
-    async def heed(self, ledger: str, numbers: Collection[int]) -> None:
-        """Records the loss, if the ledger of this name lacks any of these numbers, which workers remember."""
-        at = await self.position()
-        for number in numbers if at.ledger == ledger else ():
+    async def heed(self, ledger: str, numbers: Collection[int]) -> bool:
+        """Whether the ledger of this name lacks any of these numbers, which workers remember.
+
+        The loss is recorded.
+        """
+        if (at := await self.position()).ledger != ledger:
+            return False
+        lost = [number for number in numbers if at.has_leapt_over(number) or number > at.issued]
+        for number in lost:
             if at.has_leapt_over(number):
                 await self._database.run(_RECALL_GAP, {"run": at.run, "number": number})
-            elif number > at.issued:
+            else:
                 await self._one(_RECALL, {"run": at.run, "number": number})
+        return bool(lost)
 
     async def workers(self, names: Collection[str]) -> list[Member]:
         sql = "SELECT * FROM members WHERE name = ANY (%(names)s::text[])"
@@ -272,6 +278,10 @@ class Marks:
     async def consulted(self, at: Position, *, were_heard: bool = False) -> None:
         """Ends the wait for the bystanders if they `were_heard`, or can know of nothing that it lacks."""
         await self._database.run(_CONSULTED, {"run": at.run, "heard": were_heard or self._has_outlived(at)})
+
+    async def dismiss_if_stopped(self, at: Position) -> None:
+        """Ends that wait only if the server's last stop was clean. It needs no coordinator."""
+        await self._database.run(_CONSULTED, {"run": at.run, "heard": False})
 
     async def has_a_home(self) -> bool:
         return bool(await self._database.run("SELECT 1 FROM marks WHERE only_row AND home IS NOT NULL"))
@@ -354,13 +364,19 @@ class Marks:
             raise Unavailable("the ledger is still an earlier version's; start a coordinator first") from None
 
     async def _places(self, config: Config) -> list[str]:
-        """Where its servers are. Every copy of `kinmul up` has the same address, and may have the same S3."""
+        """Where its servers are.
+
+        On loopback that is its folder, since `kinmul up` may have to choose another port. Every copy of `up`
+        has the same address, so that counts only if the store was copied or moved with the ledger.
+        """
+        address = _address(config)
         if config.external.ledger_dsn:
-            return [_address(config)]
-        if config.external.store_urls and _address(config).startswith("127.") and not is_replicated(config):
-            [row] = await self._database.run("SHOW data_directory")
-            return [f"{socket.gethostname()}:{row['data_directory']}"]
-        return _address(config).split()
+            return [address]
+        if not address.startswith("127.") or is_replicated(config):
+            return address.split()
+        [row] = await self._database.run("SHOW data_directory")
+        folder = f"{socket.gethostname()}:{row['data_directory']}"
+        return [folder] if config.external.store_urls else [folder, address]
 
     async def _vouch(self) -> None:
         """Lets the ledger be used without the store. It is compared as soon as that answers."""

@@ -242,7 +242,7 @@ class _Cluster:
 
     def _workers_folders(self) -> list[Path]:
         if (external := self._config.external).ray_address:
-            return [*Path(external.ray_directory).glob("*")]
+            return [*Path(external.ray_directory).glob("*/*")]
         return [*self._directory.glob("worker-*/worker-*")]
 
     def _ready_file(self, node: Node) -> Path:

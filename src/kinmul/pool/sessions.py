@@ -204,7 +204,9 @@ class Pool:
     def set_members(self, members: Iterable[Member], remembered: Iterable[str] = ()) -> None:
         """`remembered` are machines that count though none of these workers may be on them."""
         listed = {member.name: member for member in members}
-        self.topology = Topology(frozenset({*remembered, *(member.machine for member in listed.values())}))
+        # A restored quarantine lists a worker whose machine this pool may never have had.
+        sound = (member.machine for member in listed.values() if member.quarantined is None)
+        self.topology = Topology(frozenset({*remembered, *sound}))
         now, recorded = time.monotonic(), {name for name in listed if listed[name].quarantined is not None}
         self._banned = {name: at for name, at in self._banned.items() if at > now and name not in recorded}
         self._engine.route_to(listed.values())
