@@ -114,7 +114,8 @@ async def test_a_command_knows_a_clean_stop_from_a_crash_without_a_coordinator(d
     await confirm_without_a_mark(desk, store, tmp_path)
     desk.server.stop()
     desk.server.start()
-    assert await marks.accept_loss(desk.open().marks, store, prepare := AsyncMock()) == ""
+    prepare = AsyncMock()
+    assert await marks.accept_loss(desk.open().marks, store, prepare) == ""
     prepare.assert_not_awaited()
     await marks.compare(desk.open().marks, store)
 
@@ -150,7 +151,7 @@ async def test_without_a_pool_as_for_the_replicated_ledger_no_change_needs_a_wor
     await (witness := Witness(desk.open().marks, store)).round()
     for is_job in True, False:
         await witness.witnessed(is_job=is_job)
-    assert (at := await desk.ledger.marks.position()).confirmed > at.stored
+    assert desk.server.sql("SELECT confirmed > stored FROM marks") == [True]
 
 
 async def test_a_stranger_at_a_workers_port_neither_witnesses_nor_raises_an_alarm(desk, store):  # noqa: F811

@@ -4,7 +4,7 @@ The real coordinator's code runs on a simulated ledger, a store and three worker
 or crashes, and starts on its own disk, on a copy from any moment, or on an empty one. The coordinator's
 folder is no help. At each step the store may be away or full, and any of the workers may be away.
 
-The calls that nobody waits for only add to what workers know, and multiply the states. So the longer histories
+The calls that nobody waits for only add to what workers know, and multiply the states. So longer histories
 take their worst outcome instead: every worker has a vote, and has learnt nothing.
 """
 

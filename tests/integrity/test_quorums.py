@@ -2,7 +2,6 @@
 
 import itertools
 import random
-from collections import Counter
 from types import SimpleNamespace
 
 import pytest
@@ -38,7 +37,7 @@ async def confirms_without_the_store(state, up):
 
 
 async def gone_back():
-    """The ledger has crashed and lacks a change that only its witnesses know. Also returns their old disks."""
+    """The ledger has crashed and lacks a change that only its witnesses know. With their old disks."""
     state = await in_service(NAMES)
     state.copy_disk(stopped=False)
     before = state.remembered
@@ -69,7 +68,7 @@ def test_the_choice_comes_to_rest_while_the_pool_does_not_change():
         workers = [worker(f"w{index}", f"r{each % racks}", f"m{each}") for index, each in enumerate(machines)]
         choices = [pool_witness.choose(luck.sample(workers, luck.randint(1, len(workers))))]
         for _ in range(2):
-            ranked = sorted(workers, key=lambda each: (each.name not in choices[-1], each.name))  # noqa: B023
+            ranked = sorted(workers, key=lambda each: (each.name not in choices[-1], each.name))
             choices.append(pool_witness.choose(ranked))
         assert choices[-1] == choices[-2]
 

@@ -237,3 +237,17 @@ async def test_no_race_collects_what_is_needed_and_nothing_stays_in_the_end(desk
     while (gone := await collected(desk)) != await collected(desk):
         pass
     assert gone >= {each.id for each in made} and stored(desk) == 0
+
+
+@pytest.mark.parametrize("passes", [0, 1], ids=["just deleted", "set aside"])
+async def test_a_deleted_versions_table_is_repaired_while_a_later_one_has_its_chunks(desk, ledger, passes):
+    first, second = await versions(desk, 2)
+    repaired, too_late = await desk.done(first), await desk.done(first)
+    await ledger.cohorts.delete("ann", first.id)
+    for _ in range(passes):
+        assert not await collected(desk)
+    assert await ledger.tables.reopen((await ledger.tables.segments(repaired))[0]) is None
+    await ledger.cohorts.delete("ann", second.id)
+    assert "is lost" in await ledger.tables.reopen((await ledger.tables.segments(too_late))[0])
+    assert await collected(desk) == {second.id}
+    assert [claim.plan.a for claim in await desk.claim()] == [first]

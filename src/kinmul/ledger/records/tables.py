@@ -93,7 +93,8 @@ def _repair_input(side: str) -> str:
 
     It must be one that the table's user can see, or that a job of this table was given. A stranger's
     private cohort will not do, since the repair would reveal that it exists. If there is none, the table
-    keeps the one that it has pinned.
+    keeps the one that it has pinned, or a deleted version whose chunks a later one still has. That heir is
+    locked, so that it stays until the repair pins them.
     """
     planned = "t.plan -> 'a'" if side == "a" else "coalesce(t.plan -> 'model', t.plan -> 'b')"
     return f"""coalesce(
@@ -104,7 +105,13 @@ def _repair_input(side: str) -> str:
          ORDER BY damage IS NOT NULL, checked_at = {SUSPECT}, touched_at DESC, id LIMIT 1 FOR SHARE),
         (SELECT id FROM cohorts
          WHERE (t.active OR t.tiles_unarchived > 0) AND id = coalesce(t.repair_{side}, t.{side})
-            AND state <> 'collected' FOR SHARE))"""
+            AND state <> 'collected' FOR SHARE),
+        (SELECT gone.id FROM cohorts gone, LATERAL (
+            SELECT FROM cohorts c
+            WHERE lineage = gone.lineage AND state = 'ready' AND gone.id IN (SELECT earlier_versions(c.id))
+                AND (user_name = t.user_name OR shared OR {is_shared("c.id", "t.user_name")})
+            ORDER BY samples DESC LIMIT 1 FOR SHARE) AS heir
+         WHERE gone.id = ANY (ARRAY[t.{side}, t.repair_{side}]) LIMIT 1))"""
 
 
 # Of the tiles that are reported, those that still lie where the reporter looked for them.
@@ -225,7 +232,8 @@ class Tables:
     async def _reopen(self, table_id: str, tiles: list[int], epochs: list[int | None]) -> str | None:
         lost = (
             f"tile {tiles[0]} of the table is lost, and cannot be recomputed because a cohort that it "
-            "came from was deleted; upload the same genotypes again, and then read the table again"
+            "came from was deleted; upload the same genotypes again with the same filters, and then read the "
+            "table again"
         )
         rows = await self._database.run(
             _REOPEN, {"id": job_of(table_id), "tiles": tiles, "epochs": epochs, "lost": lost}
