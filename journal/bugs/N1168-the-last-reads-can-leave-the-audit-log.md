@@ -1,11 +1,15 @@
 # N1168: A ledger that goes back to a very recent snapshot can lose audit entries of reads unnoticed
 
-Status: open. Found by a reviewing model.
+Status: fixed. Found by a reviewing model.
 
 **How it showed.** The journal admitted it (K18). A read is logged in the ledger and answered at once, and its mark follows within a second, or when the store is back. A disk from between the last mark and that read agrees with the store.
 
 **Cause.** Only changes wait for a witness.
 
-**Fix left to try.** A user's first read of a result, which writes the entry, could wait for a note as a job does. A done result would then be unreadable while the store and most witnesses are away, against the sixth promise, and `test_no_way_of_reading_a_table_waits_for_a_mark` would have to go.
+**Fix.** A user's first read of a result or cohort in a minute waits for a note, as a job does. The replicated ledger has the entry on two disks, and needs none.
 
-**Test.** `test_a_read_is_witnessed_before_it_is_answered` in `tests/integrity/test_witnesses.py` is expected to fail.
+**Test.** `test_a_read_is_witnessed_before_it_is_answered` in `tests/integrity/test_witnesses.py`, and the two about reads in `test_bystanders.py`.
+
+**Cost.** That read takes two more commits, a sync and a call to the witnesses. It was not timed. If the store has just stopped, and a coordinator or most witnesses are away too, it waits for up to 8 s.
+
+**What remains.** While the store and most witnesses are away, only the coordinator's files can know of a read. Nothing outside the ledger's machine can be told then, so the only other choice is to refuse the read, against the sixth promise.

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from kinmul.config import External
 from kinmul.errors import Unavailable
-from kinmul.integrity import agreement, marks, pool_witness
+from kinmul.integrity import agreement, marks, memory, pool_witness
 from kinmul.integrity.bystanders import Bystander, Caller
 from kinmul.integrity.witness import Witness
 from kinmul.ledger.database import servers_reached
@@ -152,6 +152,39 @@ async def test_without_a_pool_as_for_the_replicated_ledger_no_change_needs_a_wor
     for is_job in True, False:
         await witness.witnessed(is_job=is_job)
     assert desk.server.sql("SELECT confirmed > stored FROM marks") == [True]
+
+
+async def test_a_downloads_first_read_waits_for_a_worker_and_not_for_a_mark(
+    desk,  # noqa: F811
+    store,
+    tmp_path,
+    monkeypatch,
+):
+    monkeypatch.setattr("kinmul.integrity.witness.AWAY_AFTER_S", 600)
+    monkeypatch.setattr("kinmul.integrity.witness.READ_WINDOW_S", float("inf"))
+    monkeypatch.setattr(memory, "WRITE_S", 600)
+    worker = Bystander(desk.server.config, tmp_path / "worker")
+    async with coordinator_beside(desk, store, worker.routes()) as witness:
+        witness._memory, told = memory.Memory(witness._ledger, tmp_path), []
+        await witness.round()
+        marked = await desk.ledger.marks.position()
+        for user in "ann", "ann", "bob":
+            await witness.reads_witnessed(user, {"job"})
+            told.append(worker._seen[marked.ledger])
+        await worker.saving
+    assert marked.issued < told[0] == told[1] < told[2]
+
+
+async def test_a_read_is_answered_without_any_witness_but_not_without_the_ledger(desk, store):  # noqa: F811
+    async with coordinator_beside(desk, store, {}) as witness:
+        await witness.round()
+        await witness.reads_witnessed("ann", {"job"})
+        desk.server.stop()
+        try:
+            with pytest.raises(Unavailable):
+                await witness.reads_witnessed("bob", {"job"})
+        finally:
+            desk.server.start()
 
 
 async def test_a_stranger_at_a_workers_port_neither_witnesses_nor_raises_an_alarm(desk, store):  # noqa: F811

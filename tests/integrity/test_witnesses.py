@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncIterator
+from functools import partial
 from pathlib import Path
 from unittest.mock import AsyncMock, MagicMock, Mock
 
@@ -19,7 +20,6 @@ from tests import needs
 from tests.ledger.conftest import desk, server  # noqa: F401 (fixtures)
 from tests.ledger.desk import Desk
 from tests.ledger.test_connections import pooler  # noqa: F401 (a fixture)
-from tests.open_bugs.marker import BugShows, open_bug
 
 
 async def hang(*_: object) -> None:
@@ -89,10 +89,15 @@ async def test_an_old_store_is_noticed_before_the_ledger_is_migrated(desk):  # n
         await marks.approve(desk.ledger.marks, empty)
 
 
-async def witness_of(line: str) -> AsyncMock:
+async def witness_of(line: str, work=None) -> AsyncMock:
+    async def route(*request) -> None:
+        if work:
+            await work()
+        await Response()(*request)
+
     service = MagicMock(witness=AsyncMock(), ledger=AsyncMock())
     service.config.secrets.admin_token = "token"
-    gate = RequestGate(Response(), service)
+    gate = RequestGate(route, service)
     transport = httpx.ASGITransport(lambda scope, *rest: gate(scope | {"state": {}}, *rest))
     async with httpx.AsyncClient(transport=transport, base_url="http://127.0.0.1") as client:
         await client.request(*line.split(), headers={"Authorization": "Bearer token"})
@@ -113,7 +118,16 @@ async def test_no_way_of_reading_a_table_waits_for_a_mark(route):
     (await witness_of(f"{min(route.methods)} {route.path}")).witnessed.assert_not_awaited()
 
 
-@open_bug("N1168")
-async def test_a_read_is_witnessed_before_it_is_answered():
-    if not (await witness_of("GET /v1/jobs/j/manifest")).witnessed.await_count:
-        raise BugShows("its entry in the audit log is only on the ledger's disk")
+async def test_a_read_is_witnessed_before_it_is_answered(desk):  # noqa: F811
+    job, cohort = await desk.done(), await desk.cohort()
+    tables, cohorts = desk.ledger.tables, desk.ledger.cohorts
+    for subject, read, *rest in [
+        (job, tables.get),
+        (job, tables.span, 0, 1),
+        (job, tables.locate, [0]),
+        (cohort.id, cohorts.labels),
+        (cohort.id, cohorts.record_read),
+    ]:
+        for user, expected in ("ann", [{subject}]), ("bob", []):
+            witness = await witness_of("GET /v1/jobs/j/manifest", partial(read, user, subject, *rest))
+            assert [call.args[1] for call in witness.reads_witnessed.await_args_list] == expected

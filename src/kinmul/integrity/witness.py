@@ -14,6 +14,7 @@ from kinmul.errors import KinmulError, Unavailable
 from kinmul.integrity import marks
 from kinmul.integrity.memory import Memory
 from kinmul.integrity.pool_witness import PoolWitness
+from kinmul.ledger.access.audit import READ_WINDOW_S
 from kinmul.ledger.database import servers_reached
 from kinmul.ledger.marks import Marks, now
 from kinmul.ledger.witnessing import CONFIRMED, Change, Position, Report, Round
@@ -52,6 +53,8 @@ class Witness:
         self._noting: asyncio.Task[None] | None = None
         self.deleting: asyncio.Task[None] | None = None
         self._logged = ""  # the refusal
+        self._reads: set[tuple[str, str]] = set()  # a user and a subject, witnessed since `_reads_from`
+        self._reads_from = 0.0
 
     async def witnessed(self, *, is_job: bool = False) -> None:
         """Returns once the loss of a committed change would be noticed. Call it before confirming one.
@@ -74,7 +77,28 @@ class Witness:
                 raise Unavailable(failure)
         finally:
             del self._waiting[change]
-        # A mark made on one disk says nothing of a commit on another. Replicas lose none in a failover.
+        self._require_the_same_run()
+
+    async def reads_witnessed(self, user: str, subjects: Collection[str]) -> None:
+        """As `witnessed`, for the entries that reads have left in the audit log. A download waits only once.
+
+        A result must stay readable, so it returns also if neither the store nor enough workers can be told.
+        """
+        if now() > self._reads_from + READ_WINDOW_S:
+            self._reads, self._reads_from = set(), now()
+        if not self._pool or (reads := {(user, subject) for subject in subjects}) <= self._reads:
+            return
+        try:
+            await self.witnessed(is_job=True)
+        except Unavailable:
+            if self._state.refusal:
+                raise
+            await self._ledger.position()  # which fails if it was the ledger that went away
+            self._require_the_same_run()
+        self._reads |= reads
+
+    def _require_the_same_run(self) -> None:
+        """A mark made on one disk says nothing of a commit on another. Replicas lose none in a failover."""
         started = self._state.run.partition(" ")[0]
         if self._pool and not all(server.startswith(started) for server in servers_reached.get(())):
             raise Unavailable("the ledger has started anew during this request, and may lack it; repeat it")

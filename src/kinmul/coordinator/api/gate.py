@@ -35,6 +35,7 @@ from kinmul.coordinator.service import Service
 from kinmul.coordinator.user_limits import Queued, Turn, Turns
 from kinmul.errors import Refused, Unavailable
 from kinmul.integrity import marks
+from kinmul.ledger.access.audit import subjects_read
 from kinmul.ledger.access.users import ADMIN, User
 from kinmul.ledger.database import servers_reached
 from kinmul.ledger.fairness import on_behalf_of
@@ -140,6 +141,7 @@ class RequestGate:
             return
         request = Request(scope, receive)
         servers_reached.set(set())
+        subjects_read.set(read := set())
         request.state.user = user = await self._user_of(request)
         with self._requests.holding(user.name, 1), on_behalf_of(user.name), ExitStack() as held:
             if serving := scope["state"].get(SERVING):
@@ -153,6 +155,8 @@ class RequestGate:
             async def confirm(message: Message) -> None:
                 if message.get("status", 400) < 400 and limits.confirms:
                     await self._service.witness.witnessed(is_job=_request_line(scope) == _SUBMISSION)
+                elif message.get("status", 400) < 400 and read:
+                    await self._service.witness.reads_witnessed(user.name, read)
                 await send(message)
 
             async with (

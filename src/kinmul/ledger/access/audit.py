@@ -4,7 +4,9 @@ An entry is written by the transaction that does the thing, so there is never on
 holds for reads too: if the entry cannot be stored, the rows that were read are not returned.
 """
 
+from contextvars import ContextVar
 from datetime import datetime
+from typing import TypeVar
 
 import msgspec
 
@@ -17,6 +19,11 @@ READ_WINDOW_S = 60
 
 LOG = "INSERT INTO audit (actor, action, subject, owner, detail)"
 
+# Whoever sets it learns which cohorts and jobs its calls have logged as read.
+subjects_read: ContextVar[set[str]] = ContextVar("subjects_read")
+
+T = TypeVar("T")
+
 
 def log_read(table: str, condition: str) -> str:
     """A statement which records that %(user)s reads the cohort or job that meets the condition.
@@ -27,6 +34,13 @@ def log_read(table: str, condition: str) -> str:
         AND NOT EXISTS (
             SELECT FROM audit WHERE action = 'read' AND subject = %(id)s AND actor = %(user)s
                 AND at > now() - interval '{READ_WINDOW_S} s')"""
+
+
+def was_read(subject: str, rows: list[T]) -> list[T]:
+    """Passes on the rows of a query that has `log_read`, and notes the subject if there are any."""
+    if rows:
+        subjects_read.get(set()).add(subject)
+    return rows
 
 
 class AuditRecord(msgspec.Struct, frozen=True):

@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from kinmul.ledger.access.audit import log_read
+from kinmul.ledger.access.audit import log_read, was_read
 from kinmul.ledger.access.sharing import RESULT_IS_SHARED, is_shared
 from kinmul.ledger.database import IN_INDEX_ORDER, Database
 from kinmul.ledger.records.archive import UnarchivedTile
@@ -166,7 +166,7 @@ class Tables:
     async def get(self, user: str, job_id: str, most_labels_bytes: int | None = None) -> TableRecord | None:
         """Leaves the labels out if a cohort's take more than this."""
         most = 2**31 - 1 if most_labels_bytes is None else most_labels_bytes
-        rows = await self._database.run(_TABLE, {"user": user, "id": job_id, "most": most})
+        rows = was_read(job_id, await self._database.run(_TABLE, {"user": user, "id": job_id, "most": most}))
         return msgspec.convert(rows[0], TableRecord, str_keys=True) if rows else None
 
     async def digests(self, table_id: str) -> list[NDArray[np.void]]:
@@ -182,14 +182,14 @@ class Tables:
     async def span(self, user: str, job_id: str, start: int, stop: int) -> Span | None:
         """None unless the job is done and the user may read it."""
         values = {"user": user, "id": job_id, "start": start, "stop": stop}
-        return next(iter(await self._database.read(Span, _SPAN, values)), None)
+        return next(iter(was_read(job_id, await self._database.read(Span, _SPAN, values))), None)
 
     async def locate(self, user: str, job_id: str, tiles: list[int]) -> dict[int, StoredSegment]:
         """The segment of each of these tiles that the table has, if it is done and the user may read it."""
         sql = f"""{_LOGGED}, readable AS MATERIALIZED (SELECT table_id FROM jobs j WHERE {_READABLE})
             {described(with_tiles("(TABLE readable)"))}"""
         values = {"user": user, "id": job_id, "tiles": tiles}
-        return by_tile(await self._database.read(StoredSegment, sql, values), tiles)
+        return by_tile(was_read(job_id, await self._database.read(StoredSegment, sql, values)), tiles)
 
     async def segments(self, table_id: str) -> list[StoredSegment]:
         """Those that have any bytes."""
