@@ -242,7 +242,7 @@ async def test_no_race_collects_what_is_needed_and_nothing_stays_in_the_end(desk
 @pytest.mark.parametrize("passes", [0, 1], ids=["just deleted", "set aside"])
 async def test_a_deleted_versions_table_is_repaired_while_a_later_one_has_its_chunks(desk, ledger, passes):
     first, second = await versions(desk, 2)
-    repaired, too_late = await desk.done(first), await desk.done(first)
+    repaired, too_late = await desk.finished(first), await desk.finished(first)
     await ledger.cohorts.delete("ann", first.id)
     for _ in range(passes):
         assert not await collected(desk)
