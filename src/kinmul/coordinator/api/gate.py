@@ -141,7 +141,7 @@ class RequestGate:
             return
         request = Request(scope, receive)
         servers_reached.set(set())
-        subjects_read.set(read := set())
+        subjects_read.set(read := set[str]())
         request.state.user = user = await self._user_of(request)
         with self._requests.holding(user.name, 1), on_behalf_of(user.name), ExitStack() as held:
             if serving := scope["state"].get(SERVING):
