@@ -14,7 +14,6 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1134 | [If the disks of nearly all machines hang at once, a job can stand still for two minutes](N1134-most-disks-hang.md) | a reviewing model |
 | N1135 | [Unless the operator sets a quota, one user can fill the store](N1135-one-user-can-fill-the-store.md) | a reviewing model |
 | N1136 | [If the other racks have only a worker or two, a job may not be done until the store is back](N1136-last-tiles-stay-in-one-rack.md) | a testing model |
-| N1168 | [A ledger that goes back to a very recent snapshot can lose audit entries of reads unnoticed](N1168-the-last-reads-can-leave-the-audit-log.md) | a reviewing model |
 | N1138 | [A job waits until something is deleted if later uploads take its room, or if jobs together fill an S3 of unknown size](N1138-a-job-waits-for-room-until-something-is-deleted.md) | a reviewing model |
 | N162 | [An account on a cluster's own machine can use up the ledger's connections](N162-other-programs-ports-are-unbounded.md) | a testing model |
 | N1200 | [Without `--tls`, a relay at a stopped ledger's port can read and change what coordinators ask](N1200-the-bundled-ledger-speaks-no-tls.md) | a reviewing model |
@@ -22,9 +21,6 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1202 | [Whoever takes over a worker can read and delete the whole store, and run code on the other workers](N1202-a-worker-holds-the-stores-key.md) | a reviewing model |
 | R30 | [An earlier client is not refused, and keeps its wrong answers](R30-an-old-client-keeps-its-wrong-answers.md) | a testing model |
 | N1014 | [`--align` can give too low kinships for a joint VCF of over 20 samples that keeps rejected sites as 0/0, or for its `.bed`](N1014-variant-sites-that-go-unseen.md) | a reviewing model |
-| N1170 | [Witnesses with empty disks outvote those that remember](N1170-emptied-witnesses-outvote-the-others.md) | a testing model |
-| N1171 | [Until a coordinator runs, a clean stop of the ledger counts as a crash](N1171-a-clean-stop-counts-as-a-crash.md) | a testing model |
-| R1172 | [A restored quarantine can keep jobs waiting, and `up` on a new port calls its ledger a copy](R1172-a-restored-quarantine-and-a-new-port.md) | a testing model |
 | R33 | [With TLS, a 16 x 16 job can take minutes if all its spares are frozen and many workers share a core](R33-a-wide-code-under-tls.md) | the suite |
 | R34 | [PC-Relate overrates a parent and child if the parent is their ancestry's only fully typed sample](R34-a-minoritys-only-typed-member.md) | a testing model |
 | R35 | [`verify` rejects a sound `.kin0` that has FIDs if it is given the same people's VCF](R35-verify-with-the-same-peoples-vcf.md) | a testing model |
@@ -33,6 +29,10 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
+| N1168 | [A ledger that goes back to a very recent snapshot can lose audit entries of reads unnoticed](N1168-the-last-reads-can-leave-the-audit-log.md) | a reviewing model |
+| N1170 | [Witnesses with empty disks outvote those that remember](N1170-emptied-witnesses-outvote-the-others.md) | a testing model |
+| N1171 | [Until a coordinator runs, a clean stop of the ledger counts as a crash](N1171-a-clean-stop-counts-as-a-crash.md) | a testing model |
+| R1172 | [A restored quarantine can keep jobs waiting, and `up` on a new port calls its ledger a copy](R1172-a-restored-quarantine-and-a-new-port.md) | a testing model |
 | R31 | [A worker's node that is stopped after `git pull` may not archive its last tiles](R31-a-node-stopped-after-git-pull.md) | a testing model |
 | R32 | [A store node does not notice a disk that hangs only for reads](R32-a-disk-that-hangs-only-for-reads.md) | a reviewing model |
 | N761 | [PC-Relate lists strangers of a minority ancestry if most samples lack many of their markers](N761-markers-that-most-samples-lack.md) | simulation |
@@ -542,3 +542,6 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1204 | [A sound primary of the ledger is replaced if its supervisor gets no processor for 4 s](N1204-a-starved-supervisor-loses-its-lease.md) | a reviewing model |
 | N1205 | [A store node whose files are all empty never heals, and a power cut then stops the store](N1205-a-store-node-whose-files-are-all-empty.md) | a testing model |
 | N1500 | [A ledger's replica that has lost one file is elected, and stops the service](N1500-a-replica-that-lacks-a-file-leads.md) | a testing model |
+| N1460 | [With the store and one rack away, no job may be accepted](N1460-a-rack-takes-most-witnesses.md) | the suite |
+| N1461 | [After a crash, `up --ray` with fewer workers can wait for the former ones for ever](N1461-up-misses-its-witnesses-on-your-own-ray.md) | the suite |
+| N1462 | [A lost tile is not computed again though a later version has its genotypes](N1462-a-repair-overlooks-a-deleted-version.md) | a testing model |
