@@ -31,6 +31,7 @@ RECORDED = {
     (UNSET, UNSET): "a13ae9c40525 6795768c9a6a 0fa339841f67 f784b5f5a796",
     (2, UNSET): "a93ef29b27da 9ce3e42c55e3 beedee43e68a 7f5c91cc6e37",
     (2, True): "a93ef29b27da ead802d7d599 66517bb143f6 348fc5a223ad",
+    (3, True): "3a63a1629ff1 f4fc8403ae7f f81d5ecaa9a4 84fc8ec0fbb4",
 }
 
 

@@ -267,6 +267,14 @@ def test_the_samples_of_a_smaller_array_train_too(client):
     assert_as_in_float64(pairs, calls)
 
 
+def test_an_ancestrys_only_fully_typed_sample_and_its_child_are_of_the_first_degree(client, tmp_path):
+    rows = np.arange(200)
+    calls = two_platforms(rows >= 170, (rows >= 170) & (rows != 180))
+    (pairs := related(client, calls)).save(out := tmp_path / "a.kin0")
+    assert pairs.read()[["row", "column", "kinship"]].tolist() == [(180, 200, pytest.approx(0.25, abs=0.03))]
+    assert kinmul.verify(out, np.where(calls == 3, -1, calls.astype(np.int8)), missing="pairwise").pairs == 1
+
+
 def test_chance_pairs_cost_no_place_in_the_training_set_and_are_named_in_an_unrelated_set(client):
     calls = np.random.default_rng(0).binomial(2, 0.3, (80, 20_000))
     calls[:40, 10_050:] = calls[40:, :9950] = 3
@@ -324,6 +332,20 @@ def test_verify_rechecks_an_unrelated_set(client, run, method):
         Path("keep").write_text(changed)
         with pytest.raises(kinmul.Corrupt, match=fault):
             kinmul.verify("a.kin0", "a.bed", missing="pairwise", unrelated="keep")
+
+
+@pytest.mark.parametrize("method", ["king", "pc-relate"])
+def test_verify_takes_the_same_peoples_vcf_for_their_bed_and_the_reverse(client, tmp_path, method):
+    people, out, keep = replace(study(60, 9001), calls=CALLS[:60]), tmp_path / "a.kin0", tmp_path / "keep"
+    bed, vcf = (write(people, tmp_path / name) for name in ("a.bed", "a.vcf"))
+    for made_from, given in (vcf, bed), (bed, vcf):
+        kinmul.kinship(made_from, None, 0.1, "pairwise", client, method=method, unrelated=keep).save(out)
+        verified = kinmul.verify(out, given, missing="pairwise", unrelated=keep)
+        assert verified.pairs and ("a.vcf has no FIDs" in str(verified.caveats)) == (given is vcf)
+    for path in keep, out:
+        path.write_text(re.sub(r"(?m)^fs\d+", "0", path.read_text()))
+        with pytest.raises(kinmul.Corrupt, match=re.escape(str(path))):
+            kinmul.verify(out, bed, missing="pairwise", unrelated=keep)
 
 
 @pytest.mark.parametrize("filtered", ["first", "batch", "whole", "first batch whole"])

@@ -1,15 +1,18 @@
 """PC-Relate's regression where many calls are missing, without a cluster."""
 
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
+from msgspec import UNSET
 
-from kinmul.analyses.steps import called_fit
+from kinmul.analyses.steps import called_fit, placing
 from kinmul.client.verify import ancestry, recheck_pc_relate
 from kinmul.data.cohorts.sources import open_source
 from kinmul.data.packing import pack
 from tests.pc_relate.plain import BOUND, families, founders, kinships
 from tests.pc_relate.test_arithmetic import by_definition, continents, fitted, regressed
-from tests.steps.local import exact_components
+from tests.steps.local import exact_components, run, standardised
 
 ROWS = np.arange(200)
 
@@ -38,6 +41,36 @@ def test_markers_that_many_samples_lack_leave_no_ancestry_in_the_others(lacking,
     found = above / below
     assert np.triu(found[:200, :200], 1).max() < 0.0442
     assert 0.177 < found[200, 180] < 0.354 and np.delete(found[200], [180, 200]).max() < 0.0442
+
+
+@pytest.mark.parametrize("columns_at_once", [UNSET, 1])
+def test_an_ancestrys_only_fully_typed_sample_is_placed_among_the_others(columns_at_once):
+    calls, trains = two_platforms(ROWS >= 170, (ROWS >= 170) & (ROWS != 180)), np.arange(201) < 200
+    model = fitted(calls, trains, columns_at_once=columns_at_once)
+    above, below = by_definition(calls, *model).T
+    found, [places] = above / below, model[0].T[1:]
+    assert np.allclose(places[170:], places[170:180].mean(), rtol=0.2)
+    assert abs(found[200, 180] - 0.25) < 0.03
+    found[180, 200] = 0
+    assert np.triu(found, 1).max() < 0.0442
+
+
+@pytest.mark.parametrize("components", [3, 16])
+def test_each_samples_place_is_that_of_float64(components):
+    calls = families(120, 2001)
+    calls[30:, :700], calls[7, 5:], calls[8] = 3, 3, 3
+    loadings = np.linalg.svd(z := standardised(calls), full_matrices=False)[2][:components]
+    sums, rates = loadings @ z.T, (calls < 3).mean(axis=1)
+    shares, mixtures = np.linalg.eigh((loadings * (calls[:, None] < 3)) @ loadings.T)
+    divisors = np.maximum(shares, np.where(rates > 0, rates, 1)[:, None])
+    expected = mixtures / divisors[:, None] @ mixtures.mT @ sums.T[:, :, None]
+
+    def placed(width):
+        steps = placing.place(loadings.astype("f"), sums, rates, width)
+        return run(SimpleNamespace(steps=lambda *_: steps), calls)
+
+    assert np.allclose(placed(16), expected[:, :, 0].T, 1e-4, 1e-3)
+    assert placed(2).tobytes() == placed(16).tobytes()
 
 
 @pytest.mark.parametrize("components", [2, 19])

@@ -10,7 +10,7 @@ and then its slopes. Columns beyond the components that were kept are zero.
 
 import math
 from collections.abc import Callable
-from typing import Self
+from typing import Self, TypeVar
 
 import numpy as np
 from blake3 import blake3
@@ -18,7 +18,7 @@ from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from kinmul.analyses.steps import called_fit, standardised
+from kinmul.analyses.steps import called_fit, placing, standardised
 from kinmul.analyses.steps.ancestry_model import LARGEST
 from kinmul.analyses.steps.interface import Analysis, Answer, Genotypes, NoAnswer, Steps
 from kinmul.analyses.steps.standardised import ABOVE_NOISE, Standardised
@@ -27,9 +27,9 @@ from kinmul.arithmetic.thin.dense import Matrix, Vectors
 from kinmul.arithmetic.thin.step import Over, Plane, Step
 
 CANDIDATES = 16
-# The first version took every sample for outbred and fully called, and left out more components. It runs
-# only to compute a lost tile again.
-VERSION = 2
+# The first version took every sample for outbred and fully called, and left out more components. Like the
+# second, it placed a sample by its call rate alone. Those run only to compute a lost tile again.
+VERSION = 3
 LEAST_FREQUENCY = 0.01  # of a marker in the search. Rarer alleles would make components of single samples
 SAMPLES_EACH = 3  # at least, for each component, so that the regression leaves residuals
 LEAST_EFFECT = 0.002  # on some pair's kinship. In a large cohort, linkage makes components that have less
@@ -41,6 +41,8 @@ MOST_ENTRIES = 1 << 22  # of a step's thin matrix, by marker. A leader takes abo
 # eigenvalue as shifts raise a component that is just `ABOVE_NOISE` 160 times more than any of the noise.
 _SHIFTS = (0.371, 0.629, 0.146, 0.854, 0.017, 0.983)
 _DEPENDENT = 1e-5  # a vector that has no more of its length outside the earlier ones is dropped
+
+_Rows = TypeVar("_Rows", Vectors, Matrix)
 
 
 class Regression(Analysis, frozen=True, tag="regression"):
@@ -97,7 +99,7 @@ class Regression(Analysis, frozen=True, tag="regression"):
     def _batches(self) -> int:
         return max(1, -(-self.components // self._width))
 
-    def _in_batches(self, multiply: Callable[[Vectors], Steps[Matrix]], rows: Vectors) -> Steps[Matrix]:
+    def _in_batches(self, multiply: Callable[[Vectors], Steps[_Rows]], rows: Vectors) -> Steps[_Rows]:
         parts = []
         for top in range(0, len(rows), self._width):
             parts.append((yield from multiply(rows[top : top + self._width])))
@@ -200,12 +202,27 @@ class Ancestry(Regression, frozen=True, tag="ancestry"):
     def _outstanding(
         self, genotypes: Genotypes, frequencies: Vectors, trains: NDArray[np.bool_], rates: Matrix
     ) -> Steps[Vectors]:
-        """Every sample's projection onto each component that stands out."""
-        common, count = np.abs(frequencies) >= LEAST_FREQUENCY, int(trains.sum())
-        most = count // (SAMPLES_EACH if self.version else 15)
+        """Every sample's place on each component that stands out."""
+        common = np.abs(frequencies) >= LEAST_FREQUENCY
+        most = int(trains.sum()) // (SAMPLES_EACH if self.version else 15)
         if not (most and common.any()):
             return np.empty((0, genotypes.samples), np.float32)
-        z, markers = Standardised(genotypes, np.where(common, frequencies, 0)), int(common.sum())
+        z = Standardised(genotypes, np.where(common, frequencies, 0))
+        vectors, sums = yield from self._search(genotypes, z, trains, rates, most)
+        if self.version == VERSION and genotypes.has_missing:
+            design = np.vstack([trains, vectors])
+            if (yield from called_fit.is_needed(design, genotypes.markers, self._width)):
+                loadings = yield from self._in_batches(z.transposed_times, vectors)
+                loadings = _orthonormal(loadings, common)
+                sums = yield from self._in_batches(z.times, loadings)
+                return (yield from placing.place(loadings, sums, rates, self._width))
+        return np.asarray(sums / np.where(rates > 0, rates, 1), np.float32)
+
+    def _search(
+        self, genotypes: Genotypes, z: Standardised, trains: NDArray[np.bool_], rates: Matrix, most: int
+    ) -> Steps[tuple[Vectors, Matrix]]:
+        """The components that stand out among the training samples, and everybody's sums along them."""
+        count, markers = int(trains.sum()), int(np.count_nonzero(z.frequencies))
         scales, called = np.ones(genotypes.samples, np.float32), float(markers)
         if self.version:
             scales = np.asarray(1 / np.sqrt((yield from _chance_variances(genotypes, z, rates))), np.float32)
@@ -229,7 +246,7 @@ class Ancestry(Regression, frozen=True, tag="ancestry"):
         stands_out, matters = values > ABOVE_NOISE * noise, values * largest / 2 >= LEAST_EFFECT
         kept = np.flatnonzero(stands_out & matters & ~of_one_sample)[:most]
         sums = dense.combine(mixtures, rows)[kept] / scales
-        return np.asarray(sums / np.where(rates > 0, rates, 1), np.float32)
+        return dense.combine(mixtures, block)[kept] * scales, sums.astype(float)
 
 
 def columns_at_once(components: int, markers: int) -> int | UnsetType:

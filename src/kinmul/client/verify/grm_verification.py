@@ -92,7 +92,8 @@ def compare(
     def require(problem: str) -> None:
         if problem:
             raise Corrupt(
-                f"{path} is not the relationship matrix of {source.name}: {problem}; fetch it again"
+                f"{path} is not the relationship matrix of {source.name}: {problem}; "
+                "fetch or compute it again"
             )
 
     def check_adjusted(model: ancestry.Model, block: tuple[range, range]) -> float:

@@ -7,7 +7,7 @@ from collections import Counter
 from collections.abc import Iterator, Sequence
 from itertools import islice
 from pathlib import Path
-from typing import Literal, TextIO
+from typing import Literal, NamedTuple, Self, TextIO
 
 import numpy as np
 from numpy.typing import NDArray
@@ -32,6 +32,19 @@ _ENTRY = np.dtype([("row", "i4"), ("column", "i4"), ("VALUE", "i8")])
 _UNREADABLE = (OSError, EOFError, ValueError, OverflowError, zlib.error)
 
 
+class _Side(NamedTuple):
+    """The columns that name one cohort's sample in a line, and the row that each name means."""
+
+    headings: list[str]
+    numbers: dict[tuple[str, ...], int]
+
+    @classmethod
+    def of(cls, source: Source, number: int, headings: list[str]) -> Self:
+        """FIDs count if the file and the input both have them. A VCF of the same people has none."""
+        families = f"FID{number}" in headings and bool(source.labels.families)
+        return cls([*[f"FID{number}"] * families, f"IID{number}"], row_numbers(source, families))
+
+
 def listed_in(path: Path) -> Literal["kinship", "entries"] | None:
     """What a file with a line for each pair holds. Like a .kin0 file, one from --above may have any name."""
     try:
@@ -42,6 +55,19 @@ def listed_in(path: Path) -> Literal["kinship", "entries"] | None:
     if headings[:1] not in (["#FID1"], ["#IID1"]):
         return None
     return "entries" if headings[-1] == "VALUE" else "kinship"
+
+
+def has_families(path: Path) -> bool:
+    with _open(path) as file:
+        return file.readline().startswith("#FID")
+
+
+def unchecked_families(path: Path, a: Source, b: Source) -> tuple[str, ...]:
+    """A sentence for each input that has no FIDs, if the file has any."""
+    if not has_families(path):
+        return ()
+    names = dict.fromkeys(each.name for each in (a, b) if not each.labels.families)
+    return tuple(f"{name} has no FIDs, so its samples were matched by their IIDs alone." for name in names)
 
 
 def count_degrees(path: Path) -> Counter[str]:
@@ -264,7 +290,7 @@ def _faults(
 
 def _wrong(path: Path, a: Source, b: Source, row: int, column: int, fault: str) -> Corrupt:
     first, second = _sample_ids(a)[row], _sample_ids(b)[column]
-    return Corrupt(f"{path} is wrong: {first} and {second} {fault}; fetch it again")
+    return Corrupt(f"{path} is wrong: {first} and {second} {fault}; fetch or compute it again")
 
 
 def _read(path: Path, a: Source, b: Source, line: np.dtype[np.void]) -> NDArray[np.void]:
@@ -277,10 +303,10 @@ def _read(path: Path, a: Source, b: Source, line: np.dtype[np.void]) -> NDArray[
                 raise Refused(
                     "bad-input", f"{path} is not a .kin0 file: it lacks {', '.join(sorted(lacking))}"
                 )
-            numbers = row_numbers(a, "FID1" in headings), row_numbers(b, "FID2" in headings)
+            sides = [_Side.of(source, number, headings) for number, source in enumerate((a, b), start=1)]
             parts = [np.empty(0, line)]
             while some := [text.rstrip("\n").split("\t") for text in islice(file, _LINES)]:
-                parts.append(_parse(dict(zip(headings, zip(*some, strict=True), strict=True)), numbers, line))
+                parts.append(_parse(dict(zip(headings, zip(*some, strict=True), strict=True)), sides, line))
     except KeyError as error:
         raise Corrupt(
             f"{path} names a sample that the inputs do not have: {' '.join(error.args[0])}"
@@ -291,14 +317,12 @@ def _read(path: Path, a: Source, b: Source, line: np.dtype[np.void]) -> NDArray[
 
 
 def _parse(
-    columns: dict[str, tuple[str, ...]],
-    numbers: tuple[dict[tuple[str, ...], int], ...],
-    line: np.dtype[np.void],
+    columns: dict[str, tuple[str, ...]], sides: list[_Side], line: np.dtype[np.void]
 ) -> NDArray[np.void]:
     lines = np.zeros(len(columns["IID1"]), line)
-    for field, side, known in zip(("row", "column"), "12", numbers, strict=True):
-        ids = [columns[name] for name in (f"FID{side}", f"IID{side}") if name in columns]
-        lines[field] = [known[sample] for sample in zip(*ids, strict=True)]
+    for field, side in zip(("row", "column"), sides, strict=True):
+        ids = zip(*(columns[name] for name in side.headings), strict=True)
+        lines[field] = [side.numbers[sample] for sample in ids]
     for name in columns.keys() & set(line.names or ()):
         if name == "DEGREE":
             lines[name] = [degree or "nothing" for degree in columns[name]]

@@ -23,9 +23,11 @@ def compare_list(path: Path, pairs: Path, source: Source, minimum: float | None)
     """Raises `Corrupt` unless `path` lists an unrelated set for a .kin0 file, which has been verified."""
     if not path.is_file():
         raise Refused("bad-input", f"there is no file {path}")
-    numbers, kept = pair_verification.row_numbers(source, True), np.zeros(source.samples, bool)
+    families = bool(source.labels.families) and pair_verification.has_families(pairs)
+    numbers, kept = pair_verification.row_numbers(source, families), np.zeros(source.samples, bool)
     for line, text in read_text(path):
-        if (row := numbers.get(tuple(text.rstrip("\r\n").split("\t")))) is None or kept[row]:
+        ids = tuple(text.rstrip("\r\n").split("\t"))
+        if (row := numbers.get(ids if families else ids[1:])) is None or kept[row]:
             raise Corrupt(f"line {line:,} of {path} repeats a sample, or names none of {source.name}")
         kept[row] = True
     lines, threshold = pair_verification.read_pairs(pairs, source), _THRESHOLD if minimum is None else minimum

@@ -29,7 +29,13 @@ from kinmul.client.verify import (
     recount,
     unrelated_sets,
 )
-from kinmul.client.verify.pair_verification import listed_in, verify_adjusted, verify_entries, verify_pairs
+from kinmul.client.verify.pair_verification import (
+    listed_in,
+    unchecked_families,
+    verify_adjusted,
+    verify_entries,
+    verify_pairs,
+)
 from kinmul.client.verify.sampling import Sample, Sampled, only
 from kinmul.data import chunks
 from kinmul.data.cohorts.batches import left_to_filter, read_grown
@@ -213,6 +219,7 @@ def _verify_list(
         caveats += pair_notes.compare(path, notes, a, b)
     if unrelated:
         unrelated_sets.compare_list(Path(unrelated), path, a, minimum)
+    caveats += unchecked_families(path, a, b)
     scope = ", and ".join(limits) or None
     return Verified(shape, digests, compared, None, pairs, tolerance, sample.taken, scope, caveats)
 
