@@ -275,6 +275,33 @@ def test_an_ancestrys_only_fully_typed_sample_and_its_child_are_of_the_first_deg
     assert kinmul.verify(out, np.where(calls == 3, -1, calls.astype(np.int8)), missing="pairwise").pairs == 1
 
 
+def test_a_number_of_components_makes_no_relatives_on_a_smaller_array(client, tmp_path):
+    calls = families(300, 30_000, missing=0)
+    calls[np.arange(300) % 7 < 5, 6000:] = 3
+    (pairs := related(client, calls, pcs=2)).save(out := tmp_path / "a.kin0")
+    assert set(pairs.read()[["row", "column"]].tolist()) <= planted(300)
+    given = np.where(calls == 3, -1, calls.astype(np.int8))
+    assert kinmul.verify(out, given, missing="pairwise").pairs > 290
+    kinmul.pca(given, 2, client, train=founders(300), missing="pairwise").save(tmp_path / "a")
+    assert kinmul.verify(tmp_path / "a.eigenvec", given, missing="pairwise").provenance_compared
+
+
+@pytest.mark.parametrize("count", [None, 1])
+def test_an_ancestry_that_was_typed_on_a_small_array_trains(client, count):
+    rng = np.random.default_rng(0)
+    calls = rng.binomial(2, rng.beta(3, 3, (2, 9000)).repeat([100, 40], axis=0))
+    calls[100:, 1000:] = 3
+    assert not len(related(client, calls, 0.0884, pcs=count).read())
+
+
+def test_nearly_empty_samples_in_a_given_training_set_do_not_become_components(client):
+    calls = families(100, 9000)
+    calls[3::10, 3:] = 3
+    with pytest.warns(UserWarning, match=r"did not train \(10\)"):
+        pairs = related(client, calls, pcs=2, train=founders(100)).read()
+    assert set(pairs[pairs["nsnp"] > 3][["row", "column"]].tolist()) <= planted(100)
+
+
 def test_chance_pairs_cost_no_place_in_the_training_set_and_are_named_in_an_unrelated_set(client):
     calls = np.random.default_rng(0).binomial(2, 0.3, (80, 20_000))
     calls[:40, 10_050:] = calls[40:, :9950] = 3
@@ -283,7 +310,7 @@ def test_chance_pairs_cost_no_place_in_the_training_set_and_are_named_in_an_unre
     with pytest.warns(UserWarning, match="may be chance") as said:
         kept = client.job(king["value"]).result().unrelated()
     assert f"({80 - len(kept)})" in str(said[0].message)
-    calls[:, 500:] = 3
+    calls[:, 40:] = 3
     with pytest.raises(kinmul.Refused, match="80 samples have too few calls"):
         related(client, calls)
 

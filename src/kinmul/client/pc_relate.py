@@ -18,7 +18,7 @@ from numpy.typing import NDArray
 
 from kinmul.analyses.grm import Method
 from kinmul.analyses.interface import Kind
-from kinmul.analyses.kinship import FIRST_DEGREE, SECOND_DEGREE, THIRD_DEGREE
+from kinmul.analyses.kinship import DUPLICATE, FIRST_DEGREE, SECOND_DEGREE, THIRD_DEGREE
 from kinmul.analyses.pc_relate import PcRelate
 from kinmul.analyses.review import SCATTERS, some_of
 from kinmul.analyses.steps import ancestry_model
@@ -202,7 +202,7 @@ class _Stages:
             scores = components.of_cohort(len(scores), labels.samples, labels.families, with_calls)
             origin, components = components.name, 0
         _require_samples(components or scores.shape[1], len(scores))
-        rows = self._training(chosen, for_components=components != 0)
+        rows = self._training(chosen, components)
         _require_samples(components or scores.shape[1], len(rows))
         if components is None:
             fitted = self._run_steps([], reducer="ancestry", train=numbers.to_text(rows))
@@ -263,36 +263,46 @@ class _Stages:
         return rows
 
     def _training(
-        self, chosen: NameList | pca.Training | None, *, for_components: bool
+        self, chosen: NameList | pca.Training | None, components: int | None
     ) -> NDArray[np.integer]:
+        """Nearly all strangers train, or an ancestry that was typed on a small array would not be fitted.
+
+        A sample needs the calls to show its duplicate. `pca` weighs all samples alike, so there it must show
+        its first degree too.
+        """
+        for_components, shown = components != 0, FIRST_DEGREE if components else DUPLICATE
         if chosen is None:
-            rows = self._without_relatives(np.arange(self.cohort.shape[0]), given=False)
+            rows = self._without_relatives(np.arange(self.cohort.shape[0]), shown, given=False)
             return self._without_inbred_duplicates(rows, given=False) if for_components else rows
         given = pca._training_rows(self.cohort, chosen, self.monitor)
         self._record("train", chosen.file if isinstance(chosen, NameList) else None, len(given))
         if not for_components:
             return given
-        rows = self._without_inbred_duplicates(self._without_relatives(given, given=True), given=True)
+        rows = self._without_inbred_duplicates(self._without_relatives(given, shown, given=True), given=True)
         if len(left_out := np.setdiff1d(given, rows)):
             self.monitor.note(
                 f"Samples of --train that did not train ({len(left_out):,}): {self._named(left_out)}. They "
-                "have close relatives there, whose kinship would pass for ancestry. With --pcs FILE, all of "
-                "--train do."
+                "have close relatives there, or too few calls, and either would pass for ancestry. With "
+                "--pcs FILE, all of --train do."
             )
         return rows
 
-    def _without_relatives(self, among: NDArray[np.integer], *, given: bool) -> NDArray[np.integer]:
+    def _without_relatives(
+        self, among: NDArray[np.integer], shown: float, *, given: bool
+    ) -> NDArray[np.integer]:
         cutoff = _training_cutoff(self.cohort.shape[1], given=given)
         pairs = self._run([], self.computing, reducer="kinship", minimum=cutoff)
-        # A sample trains if its close relatives would have shown, or a smaller array's would all be left out.
-        poor = [] if given else [each.row for each in pairs.poorly_called(max(cutoff, SECOND_DEGREE))]
-        if poor and len(among := np.setdiff1d(among, poor)) < 2:
+        poor = [each.row for each in pairs.poorly_called(max(cutoff, shown))]
+        called = np.setdiff1d(among, poor)
+        if given and 2 * len(called) <= len(among):  # the user means these samples, however few their calls
+            called = among
+        if not given and poor and len(called) < 2:
             raise Refused(
                 "bad-input",
                 f"KING cannot choose a training set, since {len(poor):,} samples have too few calls to "
                 "show their relatives; name unrelated ones with --train, or drop markers with --geno",
             )
-        rows = np.array(training_rows(pairs, cutoff, among), np.int64)
+        rows = np.array(training_rows(pairs, cutoff, called), np.int64)
         if len(rows) < len(among) or not given:
             self._record("king", pairs.outline.job, self.cohort.shape[0])
             self._record("unrelated", cutoff, len(rows))

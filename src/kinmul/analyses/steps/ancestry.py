@@ -78,7 +78,7 @@ class Regression(Analysis, frozen=True, tag="regression"):
         if not ((np.abs(given) < 1e15).all() and np.isin(given[0], (0, 1)).all() and given[0].any()):
             raise NoAnswer("its second cohort does not hold components; use `--method pc-relate --pcs FILE`")
         frequencies = yield from standardised.frequencies(genotypes, trains := given[0] > 0)
-        return (yield from self._regressed(genotypes, frequencies, trains, given[1:]))
+        return (yield from self.regressed(genotypes, frequencies, trains, given[1:]))
 
     def usual_products(self) -> tuple[int, int]:
         return 2 * self._batches, self._width
@@ -118,7 +118,7 @@ class Regression(Analysis, frozen=True, tag="regression"):
     def describe_reduction(self) -> str:
         return "Each marker was fitted by least squares among the training samples."
 
-    def _regressed(
+    def regressed(
         self, genotypes: Genotypes, frequencies: Vectors, trains: NDArray[np.bool_], scores: Vectors
     ) -> Steps[Answer]:
         count, means = int(trains.sum()), 2 * standardised.unfolded(frequencies)
@@ -181,7 +181,7 @@ class Ancestry(Regression, frozen=True, tag="ancestry"):
             raise NoAnswer("no training sample has any call")
         frequencies = yield from standardised.frequencies(genotypes, trains)
         scores = yield from self._outstanding(genotypes, frequencies, trains, rates)
-        return (yield from self._regressed(genotypes, frequencies, trains, scores))
+        return (yield from self.regressed(genotypes, frequencies, trains, scores))
 
     def usual_products(self) -> tuple[int, int]:
         return (2 * len(_SHIFTS) + 4) * self._batches, self._width

@@ -6,9 +6,11 @@ the number of markers at which both samples have a call. With missing calls and 
 for an approximation, a pair's number is instead taken to be the markers times both call rates.
 
 A sample's projection is the mean, over its calls, of its standardised genotype times the marker's loading.
+Loadings are sums over the training samples, unless those would misplace the training samples themselves.
 """
 
 import math
+from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import cached_property
 from typing import Self
@@ -19,7 +21,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from kinmul.analyses.review import too_few_to_place
-from kinmul.analyses.steps import lanczos, pair_counts, standardised
+from kinmul.analyses.steps import ancestry, lanczos, pair_counts, standardised
 from kinmul.analyses.steps.interface import Analysis, Answer, Genotypes, MatrixStep, NoAnswer, Steps
 from kinmul.analyses.steps.standardised import Standardised
 from kinmul.arithmetic.thin import dense
@@ -39,6 +41,8 @@ VERSION, _FIRST_ROUNDING = 2, 1e-6
 # With missing calls, version 2 rounded too coarsely for `FEW_CALLS`, and did not test `MOST_DISTORTION`.
 WITH_MISSING_CALLS = 3
 MARKING_FEW_CALLS = 4  # of `Pca`. Version 3 did not mark the samples that have too few calls
+FITTING_LOADINGS = 5  # of `Pca`. Version 4 did not test `MOST_MISPLACEMENT`
+MOST_MISPLACEMENT = 0.05  # of a component's length, by which the training samples' projections may miss it
 # Each missing call adds a rounding error to a sample's sum, and the sum is divided by its call rate. So if
 # a sample has a lower rate than this, what rounding leaves is multiplied too.
 FEW_CALLS = 0.05
@@ -142,7 +146,7 @@ class Pca(Analysis, frozen=True, tag="pca"):
         return 1 + self.components
 
     def as_planned(self, *, has_missing: bool) -> Self:
-        return replace(self, version=MARKING_FEW_CALLS) if has_missing else self
+        return replace(self, version=FITTING_LOADINGS) if has_missing else self
 
     @property
     def protocol(self) -> int:
@@ -198,11 +202,39 @@ class Pca(Analysis, frozen=True, tag="pca"):
                 f"component {self.components} is {values[0] / values[-1]:,.0f} times weaker than the first, "
                 "and single precision cannot part it from the next; ask for fewer components"
             )
+        loadings = found.loadings
+        if self.version >= FITTING_LOADINGS and _misplaces(genotypes, found, trains, rates):
+            loadings = yield from self._fitted_loadings(genotypes, z, found, trains, rates)
+            scores = yield from _projected(z, loadings, rates)
         scores[:, trains] = found.vectors
         summary = np.array([[count, *values], [passes, *found.residuals]], np.float32)
         few = too_few_to_place(np.rint(rates * genotypes.markers), genotypes.markers) & (rates > 0)
         marks = np.where(few & (self.version >= MARKING_FEW_CALLS), np.where(trains, rates, -rates), trains)
-        return Answer(summary, _with_first(marks, scores), _with_first(frequencies, found.loadings))
+        return Answer(summary, _with_first(marks, scores), _with_first(frequencies, loadings))
+
+    def _fitted_loadings(
+        self, genotypes: Genotypes, z: Standardised, found: "_Found", trains: NDArray[np.bool_], rates: Matrix
+    ) -> Steps[Vectors]:
+        """Each marker's slopes, scaled so that the training samples' projections lie as far out as they do.
+
+        A sum grows with the marker's call rate, so it would place a smaller array's samples too far out.
+        """
+        vectors = np.zeros((self.components, genotypes.samples), np.float32)
+        vectors[:, trains] = found.vectors
+        regression = self._regression(genotypes.markers)
+        model = yield from regression.regressed(genotypes, z.frequencies, trains, vectors)
+        slopes = np.asarray(model.by_marker.T[1:] * z.weights, np.float32)
+        placed = (yield from _projected(z, slopes, rates))[:, trains]
+        if not ((lengths := dense.total((placed * found.vectors).T)) > 0).all():
+            raise NoAnswer(
+                f"component {lengths.argmin() + 1} shows which calls are missing, and not the genotypes; ask "
+                "for fewer components, or drop markers with --geno"
+            )
+        return np.asarray(slopes / lengths[:, None], np.float32)
+
+    def _regression(self, markers: int) -> ancestry.Regression:
+        at_once = ancestry.columns_at_once(self.components, markers)
+        return ancestry.Regression(components=self.components, columns_at_once=at_once, predicts_missing=True)
 
     def _find(self, matrix: "_Relationships", trains: NDArray[np.bool_], rates: Matrix) -> Steps["_Found"]:
         pairs = yield from self._search(int(trains.sum())).run(matrix.times)
@@ -244,6 +276,13 @@ class Pca(Analysis, frozen=True, tag="pca"):
         return max(searching, 40 * self.answer_columns * (samples + markers))
 
     def bytes_for_missing_calls(self, samples: int, markers: int) -> int:
+        regression, shape = self._regression(markers), (samples, markers)
+        found = self.components * (16 * samples + 4 * markers)
+        fitting = found + regression.working_bytes(*shape) + regression.bytes_for_missing_calls(*shape)
+        beyond = max(0, fitting - self.working_bytes(*shape)) if self.version >= FITTING_LOADINGS else 0
+        return self._bytes_for_pairs(*shape) + beyond
+
+    def _bytes_for_pairs(self, samples: int, markers: int) -> int:
         if self.keeps_matrix:
             return 1000 * self._training_count(samples)  # for the requests to its keepers, and their replies
         return self.counts_pairs(samples) * pair_counts.working_bytes(self._training_count(samples), markers)
@@ -395,19 +434,36 @@ def _has_few_calls(rates: Matrix) -> bool:
     return bool(((rates > 0) & (rates < FEW_CALLS)).any())
 
 
+def _outstanding(
+    genotypes: Genotypes, found: _Found, trains: NDArray[np.bool_], rates: Matrix
+) -> Iterator[int]:
+    """The numbers of the components that stand out from the noise."""
+    for number, (vector, value) in enumerate(zip(found.vectors, found.pairs.values, strict=True)):
+        called = genotypes.markers / dense.total(np.square(vector) / rates[trains])  # by those who carry it
+        if value > standardised.ABOVE_NOISE * standardised.largest_by_chance(len(vector), float(called)):
+            yield number
+
+
+def _misplaces(genotypes: Genotypes, found: _Found, trains: NDArray[np.bool_], rates: Matrix) -> bool:
+    """Whether the summed loadings miss a component that stands out, and a regression has enough samples."""
+    misses = (
+        found.scores[nth, trains] - found.vectors[nth]
+        for nth in _outstanding(genotypes, found, trains, rates)
+    )
+    is_far = any(math.sqrt(dense.total(each * each)) > MOST_MISPLACEMENT for each in misses)
+    return is_far and int(trains.sum()) > 1 + len(found.vectors)
+
+
 def _require_little_distortion(
     genotypes: Genotypes, found: _Found, trains: NDArray[np.bool_], rates: Matrix
 ) -> Steps[None]:
     """Of the components that stand out from the noise. The others have no direction to distort."""
-    for number, (vector, value) in enumerate(zip(found.vectors, found.pairs.values, strict=True), start=1):
-        called = genotypes.markers / dense.total(np.square(vector) / rates[trains])  # by those who carry it
-        if value <= standardised.ABOVE_NOISE * standardised.largest_by_chance(len(vector), float(called)):
-            continue
-        distortion = yield from pair_counts.distortion(genotypes, vector, trains, rates)
+    for number in _outstanding(genotypes, found, trains, rates):
+        distortion = yield from pair_counts.distortion(genotypes, found.vectors[number], trains, rates)
         if distortion > MOST_DISTORTION:
             raise NoAnswer(
                 "samples lack the same markers, as when calls are missing by batch, so --approx would "
-                f"distort component {number} by about {distortion:.1e} of its length, which is over "
+                f"distort component {number + 1} by about {distortion:.1e} of its length, which is over "
                 f"{MOST_DISTORTION:g}; leave out --approx, or drop those markers with --geno"
             )
 

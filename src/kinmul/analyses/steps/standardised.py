@@ -67,25 +67,25 @@ class Standardised:
         self._means = 2 * unfolded(frequencies)
         self._parts_of_means = 2 * np.stack([frequencies, np.signbit(frequencies)], dtype=np.float32)
         variances = self._means * (1 - self._means / 2)
-        self._weights = np.divide(1, np.sqrt(variances), np.zeros_like(variances), where=variances > 0)
+        self.weights = np.divide(1, np.sqrt(variances), np.zeros_like(variances), where=variances > 0)
         self._spread = math.sqrt(dense.total(variances))
 
     def values(self) -> Matrix:
         """(markers, 3): what 0, 1 and 2 copies stand for."""
-        return np.asarray((np.arange(3) - self._means[:, None]) * self._weights[:, None])
+        return np.asarray((np.arange(3) - self._means[:, None]) * self.weights[:, None])
 
     def times(self, by_marker: Vectors) -> Steps[Matrix]:
         """Z·x for each row x."""
-        if by_marker.shape[1] != len(self._weights):
-            raise ValueError(f"rows of {by_marker.shape[1]} numbers do not suit {len(self._weights)} markers")
+        if by_marker.shape[1] != len(self.weights):
+            raise ValueError(f"rows of {by_marker.shape[1]} numbers do not suit {len(self.weights)} markers")
         limbs = _Limbs(len(self._planes), *by_marker.shape)
         for column, (row, length) in enumerate(zip(by_marker, _lengths(by_marker), strict=True)):
             if self.fine:
-                both = np.stack([weighted := row * self._weights, weighted * self._means])
+                both = np.stack([weighted := row * self.weights, weighted * self._means])
                 for scale, rounded in twice_rounded(both[: len(self._planes)], 1):
                     limbs.add(column, scale)[:] = rounded
             else:
-                self._round(limbs, column, row, self._weights, length / (self._spread or 1))
+                self._round(limbs, column, row, self.weights, length / (self._spread or 1))
         thin = limbs.thin
         centres = dense.total(dense.inner(thin[0].astype(np.float32), self._parts_of_means).T)
         [sums] = yield Step("markers", self._planes, thin)
@@ -107,7 +107,7 @@ class Standardised:
         products = np.zeros((len(by_sample), self._genotypes.markers), np.float32)
         for nth, (column, scale) in enumerate(limbs.scales):
             total = int(limbs.thin[0, nth].sum(dtype=np.int64))
-            scaling.add_centred(sums[:, nth], total, self._means, self._weights, 1 / scale, products[column])
+            scaling.add_centred(sums[:, nth], total, self._means, self.weights, 1 / scale, products[column])
         return products
 
     def squares(self) -> Steps[Matrix]:

@@ -18,7 +18,7 @@ from numpy.typing import NDArray
 from kinmul.client.export import eigenvec
 from kinmul.client.export.destinations import sidecar
 from kinmul.client.transport.transfer import Progress, in_parallel
-from kinmul.client.verify import recheck_pca
+from kinmul.client.verify import ancestry, recheck_pca
 from kinmul.client.verify.recheck_pca import Floats
 from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.source import Source
@@ -30,8 +30,10 @@ TOLERANCE = 1e-4  # of a column's length, or of an eigenvalue
 _ROUNDING = 1e-6  # of a unit vector. Version 1 declared so much of the first eigenvalue
 _PAIRS_COUNTED = 5_000  # training samples, up to which later versions always count each pair's markers
 _FEW_CALLS = 0.05  # a call rate. Dividing by less magnifies the rounding of float32 too much
+_ABOVE_NOISE = 1.25  # times the largest eigenvalue of strangers, from which a component stands out
+_MOST_MISPLACEMENT = 0.05  # of its length, beyond which loadings are fitted
 _BAND = 4096  # samples
-_OTHER_SWEEPS = 7  # at most, beside those of the search for an omitted component
+_OTHER_SWEEPS = 9  # at most, beside those of the search for an omitted component
 
 
 @dataclass(frozen=True)
@@ -88,7 +90,7 @@ def compare(path: Path, saved: Saved, source: Source, progress: Progress | None)
 
     def require(holds: object, fault: str) -> None:
         if not holds:
-            raise Corrupt(f"{path} does not follow from {source.name}: {fault}; fetch it again")
+            raise Corrupt(f"{path} does not follow from {source.name}: {fault}; fetch or compute it again")
 
     cohort = _Cohort(source, saved.frequencies, progress)
     calls = np.concatenate(list(cohort.each(lambda _, codes: recheck_pca.calls(codes))))
@@ -105,9 +107,10 @@ def compare(path: Path, saved: Saved, source: Source, progress: Progress | None)
     vectors, values = scores[trains], saved.values
     require(np.allclose(vectors.T @ vectors, np.eye(len(values)), 0, TOLERANCE), "they are not orthonormal")
     require((np.diff(values) <= 0).all() and values[-1] > 0, "the eigenvalues are not in order")
-    require(_near(saved.loadings, matrix.by_marker(vectors) / values), "a loading or an eigenvalue is wrong")
+    loadings, are_fitted = matrix.loadings(vectors, values)
+    require(_near(saved.loadings, loadings), "a loading or an eigenvalue is wrong")
     images = projected[trains] + matrix.correction(vectors) / values
-    if _has_few_calls(calls[trains], source):  # which would magnify the rounding of the saved loadings
+    if are_fitted or _has_few_calls(calls[trains], source):  # few calls magnify the loadings' rounding
         images = matrix.times(vectors) / values
     rounding = _ROUNDING * values[0] / values if saved.version == 1 else _ROUNDING
     require(_near(images, vectors, rounding), "a component is no eigenvector")
@@ -129,12 +132,13 @@ def spans_components(source: Source, designs: Floats, trains: NDArray[np.bool_])
     for is_counted in ways:
         matrix = _Relationships(cohort, trains, calls, is_counted=is_counted)
         values, mixtures = np.linalg.eigh(basis[trains].T @ (images := matrix.times(basis[trains])))
-        values, scores, images = values[1:], basis @ mixtures[:, 1:], images @ mixtures[:, 1:]
-        projected = cohort.times(matrix.by_marker(scores[trains]) / values)[others] / calls[others, None]
+        values, scores, images = values[:0:-1], basis @ mixtures[:, :0:-1], images @ mixtures[:, :0:-1]
+        loadings, _ = matrix.loadings(scores[trains], values)
+        projected = cohort.times(loadings)[others] / calls[others, None]
         if (
             _near(images / values, scores[trains], TOLERANCE)  # mixing close components adds their residuals
             and _near(scores[others], projected, TOLERANCE)
-            and not matrix.omitted(scores[trains], values[0])
+            and not matrix.omitted(scores[trains], values[-1])
         ):
             return True
     return False
@@ -155,8 +159,28 @@ class _Relationships:
         return self._cohort.transposed_times(spread)
 
     def times(self, vectors: Floats) -> Floats:
-        products = self._cohort.times(self.by_marker(vectors))[self._trains]
-        return np.asarray(products / self._calls + self.correction(vectors))
+        return np.asarray(self._projected(self.by_marker(vectors)) + self.correction(vectors))
+
+    def loadings(self, vectors: Floats, values: Floats) -> tuple[Floats, bool]:
+        """As docs/pca.md defines them, and whether they are fitted."""
+        cohort, count, summed = self._cohort, len(vectors), self.by_marker(vectors) / values
+        noise = np.square(1 + np.sqrt(count * (np.square(vectors) / self._calls).sum(axis=0)))
+        misses = np.linalg.norm(self._projected(summed) - vectors, axis=0)[values > _ABOVE_NOISE * noise]
+        if not (misses > _MOST_MISPLACEMENT).any() or count <= 1 + len(values):
+            return summed, False
+        basis, weights = (
+            np.linalg.qr(np.column_stack([np.ones(count), vectors]))[0],
+            np.zeros((len(self._trains), 1 + len(values))),
+        )
+        weights[self._trains] = basis / basis[0, 0]
+        variances = 2 * cohort.frequencies * (1 - cohort.frequencies)
+        slopes = (
+            ancestry.fit(cohort.source, weights)[1:] / np.sqrt(np.where(variances > 0, variances, np.inf))
+        ).T
+        return slopes / (self._projected(slopes) * vectors).sum(axis=0), True
+
+    def _projected(self, loadings: Floats) -> Floats:
+        return np.asarray(self._cohort.times(loadings)[self._trains] / self._calls)
 
     def omitted(self, vectors: Floats, last: float) -> float:
         """An eigenvalue over the `last` that these eigenvectors leave out, or else 0."""
