@@ -70,6 +70,7 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [Which components PC-Relate gets](components-for-pc-relate.md)
 - [Analyses of untypical cohorts](analyses-of-untypical-cohorts.md)
 - [Missing calls in PC-Relate's regression](missing-calls-in-the-regression.md)
+- [Placing samples that lack markers](placing-samples.md)
 - [What `verify` takes on trust](what-verify-takes-on-trust.md)
 
 ## Reading genotype files

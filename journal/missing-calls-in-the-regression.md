@@ -19,7 +19,7 @@ All are from one seeded simulation.
 - So the ridge weighs as much as four of the samples that carry a component, which is four times its mean fourth power. That is about the most at which, on paper, no two training strangers get a positive kinship from an ancestry worth 0.3.
 - The ridge only predicts the missing calls. The slopes are then plain least squares, so a marker without missing calls is fitted as before.
 
-No fit can tell the ancestry of one typed person from that person's own genotypes. In the third row, with the components that the job finds itself, the child gets 0.367, where means gave 0.440.
+In the third row, the components that the job found itself still gave the child 0.367. That came from [how it placed the samples](placing-samples.md).
 
 ## When it is used
 

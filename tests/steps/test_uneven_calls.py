@@ -35,24 +35,18 @@ def test_a_nearly_empty_sample_is_projected_as_exactly_as_any(with_a_blank):
     assert np.abs(answer.by_sample[7, 1:] - exact).max() < 1e-7
 
 
-def two_arrays(samples=300, markers=30_000):
-    """Seven samples in ten have only a fifth of the markers."""
-    calls = populations(samples, markers)
-    calls[np.arange(samples) % 10 < 7, markers // 5 :] = 3
-    return calls
-
-
 @pytest.mark.parametrize("components", [2, 19])
 def test_the_samples_of_either_array_are_projected_as_far_out_as_if_they_had_trained(components):
-    calls, trains, small = two_arrays(), np.arange(300) < 240, np.arange(300) % 10 < 7
+    calls, trains, small = populations(1000, 5000), np.arange(1000) < 800, np.arange(1000) % 10 < 7
+    true = exact_components(calls, 2)[1]
+    calls[small, 1000:] = 3
     answer = run(planned(Pca().of(components, trains, 500)), calls)
     projected = run(planned(Projection(components=components)), calls, answer.by_marker.T.copy())
     assert np.array_equal(projected.by_sample[~trains, 1:], answer.by_sample[~trains, 1:])
-    true = exact_components(populations(300, 30_000), 2)[1]
     expected = true @ np.linalg.lstsq(true[trains], answer.by_sample[trains, 1:3])[0]
     for rows in trains & small, trains & ~small, ~trains & small, ~trains & ~small:
         ratio = np.sum(projected.by_sample[rows, 1:3] * expected[rows]) / np.square(expected[rows]).sum()
-        assert 0.8 < ratio < 1.2
+        assert 0.9 < ratio < 1.1
 
 
 @pytest.mark.parametrize("lacking", [100, 2000])
