@@ -22,8 +22,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | R30 | [An earlier client is not refused, and keeps its wrong answers](R30-an-old-client-keeps-its-wrong-answers.md) | a testing model |
 | N1014 | [`--align` can give too low kinships for a joint VCF of over 20 samples that keeps rejected sites as 0/0, or for its `.bed`](N1014-variant-sites-that-go-unseen.md) | a reviewing model |
 | R33 | [With TLS, a 16 x 16 job can take minutes if all its spares are frozen and many workers share a core](R33-a-wide-code-under-tls.md) | the suite |
-| R34 | [PC-Relate overrates a parent and child if the parent is their ancestry's only fully typed sample](R34-a-minoritys-only-typed-member.md) | a testing model |
-| R35 | [`verify` rejects a sound `.kin0` that has FIDs if it is given the same people's VCF](R35-verify-with-the-same-peoples-vcf.md) | a testing model |
+| N1345 | [PC-Relate distorts the kinships of people who have markers that nearly all of their ancestry's training samples lack](N1345-markers-that-an-ancestry-lacks.md) | simulation |
 
 ## Settled
 
@@ -545,3 +544,8 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1460 | [With the store and one rack away, no job may be accepted](N1460-a-rack-takes-most-witnesses.md) | the suite |
 | N1461 | [After a crash, `up --ray` with fewer workers can wait for the former ones for ever](N1461-up-misses-its-witnesses-on-your-own-ray.md) | the suite |
 | N1462 | [A lost tile is not computed again though a later version has its genotypes](N1462-a-repair-overlooks-a-deleted-version.md) | a testing model |
+| N1340 | [PC-Relate overrates a parent and child if the parent is their ancestry's only fully typed sample](N1340-a-minoritys-only-typed-member.md) | a testing model |
+| N1341 | [`verify` rejects a sound `.kin0` that has FIDs if it is given the same people's VCF](N1341-verify-with-the-same-peoples-vcf.md) | a testing model |
+| N1342 | [A smaller array's samples are projected too far out, and PC-Relate with `--pcs N` makes them relatives](N1342-a-smaller-array-is-projected-too-far-out.md) | a testing model |
+| N1343 | [PC-Relate makes siblings of all strangers of an ancestry that was typed on a small array](N1343-an-ancestry-on-a-small-array.md) | a testing model |
+| N1344 | [Nearly empty samples in `--train` become PC-Relate's components](N1344-nearly-empty-samples-in-train.md) | simulation |
