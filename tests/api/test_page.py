@@ -24,7 +24,7 @@ from kinmul.protocol.bundles import pack
 from kinmul.store import keys
 from tests import needs
 from tests.api.caller import Caller, genotypes, in_store
-from tests.client.support import MISSING, forge, write_bed
+from tests.client.support import MISSING, forge, object_of, overwrite, write_bed
 from tests.cluster import Cluster, wait_until
 from tests.matrices import product
 from tests.reducers.families import Pedigree
@@ -182,6 +182,7 @@ def test_the_heat_map_holds_the_tables_own_entries(page: Page, cluster: Cluster,
     manifests = [ann.ask("GET", f"/jobs/{job['id']}/manifest") for job, _, _ in cases]
     assert manifests[0]["symmetric"] and manifests[2]["transposed"]
     sign_in(page, ann.token)
+    expect(page.locator("main")).to_be_visible()  # the page has its pass only now
     for job, rows, columns in cases:
         (down, across), largest = page.evaluate(SHRINK, [job["id"], 70, 11])
         window = product(rows[70:][:8192], columns[11:][:8192])
@@ -197,9 +198,57 @@ def test_the_heat_map_holds_the_tables_own_entries(page: Page, cluster: Cluster,
 
 def test_a_missing_tile_is_an_error_and_not_a_dark_patch(page: Page, cluster: Cluster, ann: Caller):
     job = ann.finish(ann.upload(genotypes(6)))["id"]
-    in_store(cluster, lambda store: store.delete_prefix(keys.table_tile(job, "")))
+    with cluster.holding():
+        in_store(cluster, lambda store: store.delete_prefix(keys.table_tile(job, "")))
+        sign_in(page, ann.token)
+        expect(page.locator("#table .error")).to_contain_text("Tile 0 could not be read")
+
+
+@pytest.mark.parametrize(
+    ("options", "picture"),
+    [
+        ({}, ".heat > canvas"),
+        ({"reducer": "kinship"}, ".pairs"),
+        ({"reducer": "grm", "minimum": 0}, "#review"),
+    ],
+)
+def test_a_damaged_result_shows_once_it_has_been_computed_again(
+    page: Page, cluster: Cluster, ann: Caller, options: dict, picture: str
+):
+    """N1381: a repair may begin and end between two of the page's looks at the job."""
+    job = ann.finish(ann.upload(genotypes(23)), **options)
+    page.route(f"**/jobs/{job['id']}?*", lambda route: route.fulfill(json=job))
+    with cluster.holding():
+        overwrite(cluster, object_of(cluster, job["id"], 0), b"rotten")
+        sign_in(page, ann.token)
+        expect(page.locator("#table .error")).to_contain_text("is being recomputed")
+    expect(page.locator(picture)).to_have_count(1)
+    expect(page.locator("#table .error")).to_have_count(0)
+
+
+def test_a_picture_is_read_again_after_a_failed_request(page: Page, ann: Caller):
+    ann.finish(ann.upload(genotypes(24)))
+    page.route("**/bundle-urls", lambda route: route.abort(), times=1)
     sign_in(page, ann.token)
-    expect(page.locator("#table .error")).to_contain_text("Tile 0 could not be read")
+    expect(page.locator(".heat > canvas")).to_be_visible()
+
+
+def test_a_failed_job_shows_its_cause_and_no_earlier_result(
+    page: Page, cluster: Cluster, admin: Caller, ann: Caller, bob: Caller
+):
+    cohort = bob.upload(genotypes(25))
+    bob.ask("PUT", f"/shares/{cohort}/{ann.name}")
+    ann.finish(cohort)
+    sign_in(page, ann.token)
+    expect(page.locator("#downloads")).to_be_visible()
+    with cluster.holding():
+        job = ann.submit(cohort, reuse=False)["id"]
+        for what in ("token", "data"):
+            admin.ask("DELETE", f"/users/{bob.name}/{what}")
+        page.evaluate(f"location.hash = '{job}'")
+        expect(page.locator("#job .state")).to_have_text("failed")
+    expect(page.locator("#job .error")).to_contain_text("erased")
+    expect(page.locator("#table")).to_be_empty()
 
 
 @pytest.mark.parametrize("entries", [1, 31, 128, 1000, 1001, 131_072, 300_004, 300_008])

@@ -1,6 +1,6 @@
 // The samples on any two principal components. analyses/steps/pca.py says what the tiles hold.
 
-import { count, failure, html, legend, note, svg, ticks } from "./dom.js";
+import { count, html, legend, note, svg, ticks } from "./dom.js";
 import { allIds, idsOf } from "./ids.js";
 import { sampleName } from "./pairs.js";
 import { describeFewCalls } from "./review.js";
@@ -96,11 +96,4 @@ function figure(manifest, found) {
   ];
 }
 
-export async function components(manifest, signal, place) {
-  place.replaceChildren(note("Reading it…"));
-  try {
-    place.replaceChildren(...figure(manifest, await readComponents(manifest, { signal })));
-  } catch (error) {
-    place.replaceChildren(failure(error));
-  }
-}
+export const components = async (manifest, signal) => figure(manifest, await readComponents(manifest, { signal }));

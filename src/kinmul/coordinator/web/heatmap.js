@@ -1,7 +1,8 @@
 // A finished table or relationship matrix as a heat map.
 
-import { count, failure, html, note } from "./dom.js";
+import { count, html } from "./dom.js";
 import { WINDOW, shrink } from "./pooling.js";
+import { readInto } from "./reading.js";
 
 const RAMP = [[16, 32, 58], [43, 106, 155], [95, 179, 161], [238, 214, 140], [255, 250, 235]];
 const NO_NUMBER = [150, 150, 150, 255];
@@ -49,12 +50,7 @@ function figure(job, picture, move) {
   return html("div", { class: "heat" }, map, html("div", {}, side));
 }
 
-export async function heatMap(job, manifest, signal, place, top = 0, left = 0) {
-  place.replaceChildren(note("Reading it from the store…"));
-  try {
-    const picture = await shrink(manifest, top, left, signal);
-    place.replaceChildren(figure(job, picture, (...corner) => heatMap(job, manifest, signal, place, ...corner)));
-  } catch (error) {
-    place.replaceChildren(failure(error));
-  }
+export function heatMap(job, manifest, signal, place, top = 0, left = 0) {
+  const move = (...corner) => heatMap(job, manifest, signal, place, ...corner);
+  readInto(place, signal, async () => [figure(job, await shrink(manifest, top, left, signal), move)]);
 }

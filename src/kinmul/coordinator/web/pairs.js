@@ -121,13 +121,8 @@ async function review(manifest, { pairs, poor }) {
   return place;
 }
 
-export async function relatedPairs(job, manifest, signal, place) {
-  place.replaceChildren(note("Reading the pairs…"));
-  try {
-    const found = await closestFirst(job, manifest, signal);
-    const scope = hasOnlyNewPairs(manifest) ? html("p", { id: "only-new" }, "Pairs among the earlier samples were not computed.") : "";
-    place.replaceChildren(scope, warning(found.poor), await review(manifest, found), ...figure(found, manifest));
-  } catch (error) {
-    place.replaceChildren(failure(error));
-  }
+export async function relatedPairs(job, manifest, signal) {
+  const found = await closestFirst(job, manifest, signal);
+  const scope = hasOnlyNewPairs(manifest) ? html("p", { id: "only-new" }, "Pairs among the earlier samples were not computed.") : "";
+  return [scope, warning(found.poor), await review(manifest, found), ...figure(found, manifest)];
 }

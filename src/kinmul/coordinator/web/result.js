@@ -5,6 +5,7 @@ import { button, byId, failure, html, note } from "./dom.js";
 import { filesOf, markersOf, relationships } from "./files.js";
 import { heatMap } from "./heatmap.js";
 import { relatedPairs } from "./pairs.js";
+import { readInto } from "./reading.js";
 import { describeChance } from "./review.js";
 import { checkedManifest } from "./tiles.js";
 
@@ -21,7 +22,6 @@ const HEADINGS = {
   "pc-relate-grm": "Relationship matrix, by PC-Relate",
 };
 const FETCHED = { table: ".zarr", above: ".tsv", kinship: ".kin0", "pc-relate": ".kin0" }; // what `kinmul fetch` is to write
-const AGAIN_MS = 3000;
 
 let shown; // the job and state that the section is about
 let reading = new AbortController();
@@ -64,38 +64,41 @@ function downloads(job, manifest) {
   return html("div", { id: "downloads" }, html("div", { class: "row" }, buttons), status, note("In a terminal: ", command));
 }
 
-async function sparse(manifest, signal, place) {
+function sparse(manifest, signal, place) {
   place.append(html("p", {}, `It was made sparse, with the cutoff ${manifest.minimum}.`));
   if (manifest.reducer === "above") return;
-  try {
+  readInto(place.appendChild(html("div")), signal, async () => {
     const sentences = await describeChance(manifest, await relationships(manifest, { signal }), markersOf(manifest));
-    place.append(html("p", { id: "review" }, sentences.join(" ")));
+    return [html("p", { id: "review" }, sentences.join(" "))];
+  });
+}
+
+function pictureOf(job, manifest, signal) {
+  const place = html("div");
+  if (FETCHED[job.reducer] === ".kin0") readInto(place, signal, () => relatedPairs(job, manifest, signal));
+  else if (job.reducer === "regression") place.append(note("It is a step of PC-Relate."));
+  else if (!manifest.provenance.plan.products.length) readInto(place, signal, () => components(manifest, signal));
+  else if (manifest.minimum === null) heatMap(job, manifest, signal, place);
+  else sparse(manifest, signal, place);
+  return place;
+}
+
+async function partsOf(job, signal) {
+  try {
+    const manifest = await checkedManifest(job.id);
+    const methods = html("p", { class: "note", id: "methods" }, manifest.provenance.methods);
+    const folded = html("details", {}, html("summary", {}, "For a methods section"), methods);
+    return [pictureOf(job, manifest, signal), downloads(job, manifest), folded];
   } catch (error) {
-    place.append(failure(error));
+    if (error.reason !== "not-found") throw error;
+    return [note(`Only ${job.user}, and those they share it with, can read it.`)];
   }
 }
 
-async function draw(section, job, signal) {
-  const [heading, picture] = [html("h2", {}, HEADINGS[job.reducer]), html("div")];
-  section.replaceChildren(heading, note("Reading it…"));
-  try {
-    const manifest = await checkedManifest(job.id);
-    if (signal.aborted) return;
-    const methods = html("p", { class: "note", id: "methods" }, manifest.provenance.methods);
-    const folded = html("details", {}, html("summary", {}, "For a methods section"), methods);
-    section.replaceChildren(heading, picture, downloads(job, manifest), folded);
-    if (FETCHED[job.reducer] === ".kin0") relatedPairs(job, manifest, signal, picture);
-    else if (job.reducer === "regression") picture.append(note("It is a step of PC-Relate."));
-    else if (!manifest.provenance.plan.products.length) components(manifest, signal, picture);
-    else if (manifest.minimum === null) heatMap(job, manifest, signal, picture);
-    else sparse(manifest, signal, picture);
-  } catch (error) {
-    if (signal.aborted) return;
-    const unreadable = error.reason === "not-found" && note(`Only ${job.user}, and those they share it with, can read it.`);
-    section.replaceChildren(heading, unreadable || failure(error));
-    const mayPass = error.reason === "unavailable" || error.name !== "Error"; // the browser's own have other names
-    if (mayPass) setTimeout(() => signal.aborted || draw(section, job, signal), AGAIN_MS);
-  }
+function draw(section, job, signal) {
+  const place = html("div");
+  section.replaceChildren(html("h2", {}, HEADINGS[job.reducer]), place);
+  readInto(place, signal, () => partsOf(job, signal));
 }
 
 export function showResult(job) {

@@ -1,6 +1,6 @@
 // A result's tiles. They come from the gateways by signed URLs, and each is checked against its hash.
 
-import { call } from "./api.js";
+import { Problem, call } from "./api.js";
 import { blake3 } from "./blake3.js";
 import { expand } from "./blosc.js";
 import { fromAnyGateway } from "./gateways.js";
@@ -63,8 +63,9 @@ async function alone({ job }, tile, digest) {
       if (blake3(stored) !== digest) throw new Error("it fails its hash");
     });
   } catch (fault) {
-    const { message } = await call(`jobs/${job}/corrupt`, { chunk: tile });
-    throw new Error(`Tile ${tile} could not be read: ${fault.message}. The service says that ${message}.`);
+    const { outcome, message: verdict } = await call(`jobs/${job}/corrupt`, { chunk: tile });
+    const message = `Tile ${tile} could not be read: ${fault.message}. The service says that ${verdict}.`;
+    throw new Problem({ reason: outcome === "lost" ? "corrupt" : "unavailable", message });
   }
 }
 
