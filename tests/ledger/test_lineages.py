@@ -1,5 +1,6 @@
 """Sharing, deleting and the audit log mean all versions of a cohort, also when requests arrive late."""
 
+import asyncio
 import contextlib
 import random
 import secrets
@@ -78,6 +79,15 @@ async def test_both_copies_of_a_deletion_say_that_it_was_done(desk, ledger):
     for user, found in ("bob", False), ("ann", True), ("ann", True), ("bob", False):
         assert await ledger.cohorts.delete(user, cohort.id, key=key) == found
     assert not await ledger.cohorts.delete("ann", cohort.id, key=await ledger.users.issue_key())
+
+
+async def test_both_copies_of_a_jobs_deletion_say_that_it_was_done(desk, ledger):
+    job, other = await desk.done(), await desk.done()
+    for user, found in ("bob", False), ("ann", True), ("ann", True), ("bob", False):
+        assert await ledger.jobs.delete(user, job, "one") == found
+    assert not await ledger.jobs.delete("ann", job) and not await ledger.jobs.delete("ann", "j-none", "one")
+    assert [await ledger.jobs.delete("ann", job, "two") for _ in range(2)] == [False, False]
+    assert await asyncio.gather(*(ledger.jobs.delete("ann", other, "one") for _ in range(3))) == [True] * 3
 
 
 @pytest.mark.parametrize("deed", ["share", "add_member"])

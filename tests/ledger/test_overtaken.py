@@ -72,3 +72,9 @@ async def test_a_deleted_groups_shares_end_in_batches_and_none_reaches_its_succe
         assert sorted(batches) == [501, 2000, 2000]
     await sharing.add_member("ann", "ann:lab", "bob")
     assert sql("SELECT count(*) FROM shares") == [0]
+
+
+async def test_both_copies_of_a_request_to_forget_say_that_it_was_done(ledger: Ledger):
+    key, later = await ledger.users.issue_key(), await ledger.users.issue_key()
+    assert [await ledger.members.forget("two", key) for _ in range(2)] == [True, True]
+    assert [await ledger.members.forget("two", later) for _ in range(2)] == [False, False]

@@ -1,6 +1,7 @@
 """A job that the service has accepted."""
 
 import math
+import secrets
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -107,7 +108,7 @@ class Job(Generic[ResultT]):
     def delete(self) -> None:
         """Deletes the job and its result, and stops it first if it is running."""
         keep_ids(self.id)
-        self._service.delete(f"/jobs/{self.id}")
+        self._service.delete(f"/jobs/{self.id}", key=secrets.token_hex(12))
 
     def share_with(self, recipient: str) -> None:
         """Lets a user, or a group that you are in ("ann:lab"), follow the job and read its result.

@@ -187,8 +187,11 @@ async def cancel_job(job_id: Reference, whose: Whose, service: Served) -> models
 
 
 @router.delete("/jobs/{job_id}", status_code=204)
-async def delete_job(job_id: Reference, user: Caller, service: Served) -> None:
-    """Cancels the job if need be, and deletes it with its table."""
-    if not await service.ledger.jobs.delete(user.name, job_id):
+async def delete_job(job_id: Reference, user: Caller, service: Served, key: models.Key | None = None) -> None:
+    """Cancels the job if need be, and deletes it with its table.
+
+    With a `key` of your choice, a repeated request gets the same answer.
+    """
+    if not await service.ledger.jobs.delete(user.name, job_id, key):
         raise not_found("job", job_id)
     log.info("deleted", extra={"job": job_id})

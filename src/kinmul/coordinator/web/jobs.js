@@ -1,6 +1,6 @@
 // Lists of jobs, and one job's facts.
 
-import { call } from "./api.js";
+import { call, freshKey } from "./api.js";
 import { ask, shareDialog } from "./dialogs.js";
 import { button, count, duration, html, metric, note, when } from "./dom.js";
 
@@ -58,7 +58,7 @@ function code({ scheme, p, q, workers, tolerates }) {
 function actions(job, me) {
   const [mine, what] = [job.user === me.name, `${kind(job).toLowerCase()} of ${cohorts(job)}`];
   const cancel = () => ask(`Stop computing the ${what}?`, "Cancel the job", () => call(`jobs/${job.id}/cancel?everyone=${me.admin}`, undefined, "POST"));
-  const remove = () => ask(`Delete the ${what}? This cannot be undone.`, "Delete", () => call(`jobs/${job.id}`, undefined, "DELETE"));
+  const remove = () => ask(`Delete the ${what}? This cannot be undone.`, "Delete", () => call(`jobs/${job.id}?key=${freshKey()}`, undefined, "DELETE"));
   return html(
     "div",
     { class: "row" },

@@ -282,6 +282,16 @@ _CANCEL = f"""
 UPDATE jobs SET state = 'cancelled', ended_at = clock_timestamp(), lease_until = NULL
 WHERE {_MINE} AND state IN ('queued', 'running');
 """
+_DELETION = "('deletion ' || %(user)s || ' ' || %(id)s || ' ' || %(key)s::text)"
+# The lock makes a copy of the request wait, so that its last statement sees what the first has done.
+_DELETE = f"""
+{_CANCEL}
+SELECT FROM jobs WHERE {_MINE} FOR NO KEY UPDATE;
+WITH deleted AS (UPDATE jobs SET deleted_at = now() WHERE {_MINE} RETURNING id),
+logged AS ({LOG} SELECT %(user)s, 'delete', id, %(user)s, NULL FROM deleted),
+noted AS (INSERT INTO idempotency_keys SELECT {_DELETION} FROM deleted ON CONFLICT DO NOTHING)
+SELECT 1 AS found FROM deleted UNION SELECT 1 FROM idempotency_keys WHERE key = {_DELETION}
+"""
 
 
 def _among(ids: str) -> str:
@@ -404,11 +414,13 @@ class Jobs:
     async def cancel(self, user: str | None, job_id: str) -> JobRecord | None:
         return next(iter(await self._records(_CANCEL + _ONE, {"user": user, "id": job_id})), None)
 
-    async def delete(self, user: str, job_id: str) -> bool:
-        """Hides the job at once. Its table goes when no other job shares it."""
-        sql = f"""{_CANCEL} WITH deleted AS (UPDATE jobs SET deleted_at = now() WHERE {_MINE} RETURNING id)
-            {LOG} SELECT %(user)s, 'delete', id, %(user)s, NULL FROM deleted RETURNING 1"""
-        return bool(await self._database.run(sql, {"user": user, "id": job_id}))
+    async def delete(self, user: str, job_id: str, key: str | None = None) -> bool:
+        """Hides the job at once. Its table goes when no other job shares it.
+
+        False if there is no such job, unless a request with this `key` has deleted it.
+        """
+        values = {"user": user, "id": job_id, "key": key or secrets.token_hex(12)}  # it may be sent twice
+        return bool(await self._database.run(_DELETE, values))
 
     async def counts(self) -> dict[str, int]:
         """Jobs in each state."""

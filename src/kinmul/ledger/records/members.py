@@ -49,6 +49,7 @@ _MACHINES = "SELECT DISTINCT machine FROM machines"
 _LEFT = f"{_MACHINES} EXCEPT SELECT machine FROM members ORDER BY machine"
 _NAMED = """SELECT worker FROM machines WHERE %(name)s IN (worker, machine)
     UNION SELECT name FROM members WHERE name = %(name)s"""
+_NAMED_OR_FORGOTTEN = f"{_NAMED} UNION SELECT key FROM idempotency_keys WHERE key = %(key)s"
 _FORGET = f"""
 WITH {FRESH}, named AS (SELECT worker FROM ({_NAMED}) AS found WHERE {IS_FRESH}),
     unlisted AS (DELETE FROM members WHERE name IN (SELECT worker FROM named) RETURNING 1)
@@ -147,7 +148,7 @@ class Members:
     async def forget(self, name: str, key: str | None = None) -> bool:
         """A worker, also one that has left, or all the workers of a machine. False if there is none."""
         values = {"name": name, "key": key}
-        if not await self._database.run(_NAMED, values):
+        if not await self._database.run(_NAMED_OR_FORGOTTEN, values):
             return False
         await change(self._database, ADMINISTRATORS, name, _FORGET, values)
         return True
