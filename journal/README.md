@@ -160,6 +160,7 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [A million jobs in the ledger](a-million-jobs.md)
 - [Which standby of the ledger may be promoted](promoting-a-standby.md)
 - [When a restarted standby counts](a-restarted-standby.md)
+- [Why two ledgers cannot go on after a power cut](two-ledgers-after-a-power-cut.md)
 - [Zeros on a ledger's disk](zeros-on-a-ledgers-disk.md)
 - [Quick failovers](quick-failovers.md)
 - [etcd never starts from its disk](etcd-forgets-its-disk.md)

@@ -38,6 +38,7 @@ class State(NamedTuple):
     written: int = 0
     confirmed: frozenset = frozenset()
     served_without: frozenset = frozenset()  # the confirmed changes that a serving primary lacked
+    witnessed: frozenset = frozenset()  # those that are known beyond these machines; see test_two_ledgers.py
 
     def changing(self, index, **fields):
         nodes = [each._replace(**fields) if at == index else each for at, each in enumerate(self.nodes)]
@@ -98,10 +99,14 @@ def steps_from(state, bad_disks, thawing):
 
 def every_state(bad_disks, *, thawing=False):
     """So many disks may have forgotten at once. With `thawing`, a deposed primary may take a free lock."""
+    return reachable(lambda state: steps_from(state, bad_disks, thawing))
+
+
+def reachable(steps):
     waiting, known = [State()], set()
     for state in waiting:
         yield state
-        for after in steps_from(state, bad_disks, thawing):
+        for after in steps(state):
             if (unnamed := after._replace(nodes=tuple(sorted(after.nodes)))) not in known:
                 known.add(unnamed)
                 waiting.append(unnamed)

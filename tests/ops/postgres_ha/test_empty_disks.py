@@ -17,6 +17,20 @@ def test_an_emptied_standby_and_a_lagging_one_wait_for_the_primary(ledgers: Ledg
     assert not ledgers.lost()
 
 
+def test_after_a_power_cut_two_wait_for_the_third_and_go_on_once_an_empty_one_replaces_it(
+    ledgers: Ledgers,
+) -> None:
+    """The remedy for N1380."""
+    primary, *_ = ledgers.roles()
+    ledgers.write(20)
+    ledgers.kill(*ledgers.config.nodes)
+    ledgers.revive_and_see_no_primary(without=primary)
+    ledgers.empty(primary)
+    history.held_data(ledgers.config, primary, ledgers.folder(primary)).unlink()  # as on a new machine
+    ledgers.revive()
+    assert not ledgers.lost()
+
+
 def test_the_last_copy_refills_the_others_only_on_the_operators_word(ledgers: Ledgers) -> None:
     """Even with etcd emptied too. This copy lacks nothing, but no node can know that."""
     primary, standby, _ = ledgers.roles()
