@@ -23,6 +23,9 @@ log = logging.getLogger(__name__)
 
 QUOTA_STEP = 0.02  # a smaller change of the room is not worth a new quota
 SETTLE_S = 3  # after which the reports show what an order to the monitors has changed
+# For so long the index remembers a write under way, and the quota miscounts one whose gateway died.
+REMEMBER_S = 10 * 365 * 24 * 3600
+_REMEMBERING = librados.command("remember-writes", [str(REMEMBER_S)])
 OWNER, USER = "owner", "kinmul"
 # RGW 16 obeys these although no signature covers them. An upload could so copy any object.
 _UNSIGNED = ("copy-source", "acl", "grant-full-control")
@@ -61,8 +64,7 @@ def make_users(config: Config, ceph: Ceph) -> None:
 def make_bucket(config: Config, node: Node, ceph: Ceph, quota: int) -> None:
     """The policy comes last, and without it the user can store nothing."""
     _put(config, node, config.bucket, "")
-    shards = ceph.output_of(["rados", f"--pool={librados.INDEX_POOL}", "ls"], COMMAND_S).decode().split()
-    ceph.run(librados.command("remember-writes", shards), _setting_quota(config, quota))
+    ceph.run(_REMEMBERING, _setting_quota(config, quota))
     ceph.run(["radosgw-admin", "quota", "enable", f"--bucket={config.bucket}"])
     _put(config, node, f"{config.bucket}?policy", json.dumps(_policy(f"arn:aws:s3:::{config.bucket}")))
 
@@ -113,6 +115,16 @@ class Quota(_Setting):
 
     def follow(self, size: int) -> None:
         self._follow(size, _setting_quota(self._config, size), QUOTA_STEP)
+
+
+class Remembering(_Setting):
+    """How long the index remembers a write under way. Earlier versions gave their buckets only a week."""
+
+    def __init__(self, ceph: Ceph, children: Children) -> None:
+        super().__init__("remembering", ceph, children)
+
+    def follow(self) -> None:
+        self._follow(REMEMBER_S, _REMEMBERING)
 
 
 class Refilling(_Setting):

@@ -1,17 +1,17 @@
 """The calls to Ceph for which it has no command. They run as a process, since they hang while the store does.
 
-python librados.py remember-writes SHARD...
+python librados.py remember-writes SECONDS
 python librados.py tell-monitors JSON...
 """
 
 import ctypes
+import errno
 import os
 import struct
 import sys
+from collections.abc import Iterator
 
 INDEX_POOL = "default.rgw.buckets.index"
-# A write or deletion whose gateway died is miscounted in the quota for as long.
-REMEMBER_S = 10 * 365 * 24 * 3600
 
 
 def command(action: str, arguments: list[str]) -> list[str]:
@@ -25,7 +25,7 @@ class _Cluster:
         _check(self._rados.rados_conf_read_file(self._handle, None))  # the one that CEPH_CONF names
         _check(self._rados.rados_connect(self._handle))
 
-    def remember_writes(self, shards: list[str]) -> None:
+    def remember_writes(self, seconds: str) -> None:
         """Tells the shards of the bucket's index how long to remember a write under way.
 
         Ceph forgets one after two minutes. What a frozen gateway finishes later is then in no listing, and
@@ -33,13 +33,22 @@ class _Cluster:
         """
         pool = ctypes.c_void_p()
         _check(self._rados.rados_ioctx_create(self._handle, INDEX_POOL.encode(), ctypes.byref(pool)))
-        body = struct.pack("<BBIQ", 1, 1, 8, REMEMBER_S)  # its version, the oldest that reads it, its length
+        body = struct.pack("<BBIQ", 1, 1, 8, int(seconds))  # its version, its oldest reader, its length
         call = b"rgw", b"bucket_set_tag_timeout", body, ctypes.c_size_t(len(body)), None, ctypes.c_size_t(0)
-        for shard in shards:
-            _check(self._rados.rados_exec(pool, shard.encode(), *call))
+        for shard in self._objects_of(pool):
+            _check(self._rados.rados_exec(pool, shard, *call))
         self._rados.rados_ioctx_destroy(pool)
 
-    def tell_monitors(self, orders: list[str]) -> None:
+    def _objects_of(self, pool: ctypes.c_void_p) -> Iterator[bytes | None]:
+        listing, name = ctypes.c_void_p(), ctypes.c_char_p()
+        _check(self._rados.rados_nobjects_list_open(pool, ctypes.byref(listing)))
+        while not (result := self._rados.rados_nobjects_list_next(listing, ctypes.byref(name), None, None)):
+            yield name.value
+        self._rados.rados_nobjects_list_close(listing)
+        if result != -errno.ENOENT:
+            _check(result)
+
+    def tell_monitors(self, *orders: str) -> None:
         """Gives the orders in turn, as Ceph's manager would."""
         for order in orders:
             words, why, size = (ctypes.c_char_p * 1)(order.encode()), ctypes.c_void_p(), ctypes.c_size_t()
@@ -58,6 +67,5 @@ def _check(result: int, detail: str | None = None) -> None:
 
 if __name__ == "__main__":
     cluster = _Cluster()
-    actions = {"remember-writes": cluster.remember_writes, "tell-monitors": cluster.tell_monitors}
-    actions[sys.argv[1]](sys.argv[2:])
+    getattr(cluster, sys.argv[1].replace("-", "_"))(*sys.argv[2:])
     cluster.close()

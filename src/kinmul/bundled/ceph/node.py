@@ -93,6 +93,7 @@ class Supervisor:
         self._waiting_for = "a first look at the other nodes"
         self._erasing, self._next_erasure = False, 0.0
         self._quota = bucket.Quota(config, self._ceph, children)
+        self._remembering = bucket.Remembering(self._ceph, children)
         self._refilling = bucket.Refilling(config, self._ceph, children)
         self._spreading = bucket.Spreading(self._ceph, children)
         self._room: tuple[int, int, int] | None = None
@@ -279,6 +280,7 @@ class Supervisor:
         """What one node does for all. It is the one whose monitor leads."""
         if rules.all_groups_are("active", seen):
             self._limit_the_bucket(seen)
+            self._remembering.follow()
             if rules.lack_an_osd(seen):
                 self._marker.epoch = seen[self._node].osd_epoch
         elif all(
@@ -292,7 +294,7 @@ class Supervisor:
 
     def _hand_over(self) -> None:
         self._room = None
-        for setting in (self._quota, self._refilling, self._spreading):
+        for setting in (self._quota, self._remembering, self._refilling, self._spreading):
             setting.hand_over()
 
     def _report(self) -> Report:
