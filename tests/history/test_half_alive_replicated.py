@@ -1,7 +1,8 @@
 import pytest
 
 from tests import needs
-from tests.history.half_alive import MARKS, hold_to_the_promises
+from tests.history.episodes import MARKS
+from tests.history.half_alive import hold_to_the_promises
 
 pytestmark = MARKS
 

@@ -1,6 +1,7 @@
 import pytest
 
-from tests.history.half_alive import MARKS, hold_to_the_promises
+from tests.history.episodes import MARKS
+from tests.history.half_alive import hold_to_the_promises
 
 pytestmark = MARKS
 
