@@ -5,6 +5,9 @@ Halving the manual after 9484253 dropped or weakened forty promises, and left tw
 *Back* means that the system had kept it, and only the sentence had gone. *Mended* means that the system had to change. Pages are in `docs/`, and tests in `tests/`. Where a promise has many parts, the tests
 of the others lie beside those that are named. No test asserts "within seconds" or "within milliseconds", since tests have no timings: they show the mechanism, such as a collector that passes every 5 s.
 
+The tests were first chosen by their names. When their bodies were read, those for A10, B7 and B15 showed something else, and were replaced. A lost `.grm.N.bin` (A26), a cancelled job's tiles (A30) and
+another account's folder (A35) had no test, and got one. None of the named tests measures A20's five times the contents.
+
 We considered bringing the old pages back, which would have doubled the manual. A sentence where its reader looks was enough.
 
 ## Weakened or gone
@@ -20,7 +23,7 @@ We considered bringing the old pages back, which would have doubled the manual. 
 | A7 | the unrelated set | changed on purpose | kinship.md | `reducers/test_unrelated.py -k the_set_is_at_least_as_large` |
 | A8 | the default matrix | changed on purpose | grm.md | `cli/test_grm.py -k the_default_leaves_out_monomorphic` |
 | A9 | signed URLs end with their gateway's node | changed on purpose | http.md | `gateway/test_reading.py -k a_url_that_was_heard` |
-| A10 | an erasure fails a colleague's job | changed on purpose | sharing.md | `ledger/test_erased_inputs.py -k a_job_that_an_erasure_fails` |
+| A10 | an erasure fails a colleague's job | changed on purpose | sharing.md | `ledger/test_erased_inputs.py -k a_queued_job_has_failed`, `api/test_page.py -k a_failed_job_shows` |
 | A11 | a restore gives no access back | changed on purpose | backup.md | `backup/test_incarnations.py -k by_default_no_access` |
 | A12 | room for a large job | back | limits.md | `ledger/test_room.py -k room_is_held_back_only_when`, `ledger/test_room.py -k no_room_is_held_back_while` |
 | A13 | deletion within seconds; late writes; a node that returns | back | promises.md 7 | `api/test_upkeep.py -k what_is_deleted_leaves`, `store/test_late_requests.py -k what_late_puts`, `api/test_erasure.py -k a_deleted_cohort_leaves` |
@@ -34,18 +37,18 @@ We considered bringing the old pages back, which would have doubled the manual. 
 | A21 | data passes through gateways | changed on purpose | operating.md | `deploy/test_firewall.py -k a_job_runs_behind_the_rules` |
 | A22 | retries, withdrawals, and giving an upload up | back | http.md | `api/test_submissions.py -k a_key_outlasts_one_cohort`, `client/test_failures.py -k a_late_copy_of_a_refused`, `ledger/test_derived.py -k giving_up_an_upload` |
 | A23 | a refused call leaves no upload and no share | back; a late copy broke it ([N1085](bugs/N1085-a-refused-request-is-carried-out-later.md)) | using.md, sharing.md | `client/test_bad_input.py -k a_refused_call_leaves`, `cli/test_commands.py -k a_share_or_a_group_with_a_misspelt` |
-| A24 | refused outputs, prefixes and sets | back | using.md, files.md, kinship.md | `cli/test_result_files.py -k an_output_replaces_neither`, `genotypes/test_files.py -k a_pattern_that_finds_one_file`, `genotypes/test_identity.py -k an_unrelated_set_is_not_listed` |
+| A24 | refused outputs, prefixes and sets | back | using.md, files.md, kinship.md | `cli/test_result_files.py -k an_output_replaces_neither`, `genotypes/test_files.py -k a_pattern_that_finds_one_file`, `genotypes/test_identity.py -k an_unrelated_set_is_not_listed`, `cli/test_meant_inputs.py -k no_way_to_kinship_counts_x` |
 | A25 | refused files | back | files.md | `genotypes/test_as_plink_reads.py -k the_padding_of_a_bed`, `genotypes/test_misread_inputs.py -k arrays_in_the_order_of_a_shell` |
 | A26 | `verify` compares FIDs and counts | back | grm.md | `client/test_verifying_labels.py -k wrong_families`, `client/test_verifying_labels.py -k a_matrix_that_has_lost` |
-| A27 | a repair leaves the job done; an unreadable input fails it | back | promises.md 1 and 6 | `api/test_upkeep.py -k a_reported_tile_is_recomputed`, `store/test_giving_up.py -k an_object_that_alone` |
+| A27 | a repair leaves the job done; an unreadable input fails it | back | promises.md 1 and 6 | `api/test_upkeep.py -k a_reported_tile_is_recomputed`, `store/test_giving_up.py -k an_object_that_alone`, `worker/test_rot.py -k an_input_that_rots` |
 | A28 | who is quarantined | back | promises.md 2 | `worker/test_drills.py -k the_culprit_is_quarantined`, `reducers/test_agreeing.py -k a_reducer_that_never_repeats` |
 | A29 | filters under faults | back | stored-cohorts.md | `coordinator/test_receipts.py -k no_cohort_is_stored_if`, `client/test_stored_filters.py -k frozen_and_killed_workers` |
-| A30 | tiles on workers' disks | back | promises.md 6 and 7, settings.md | `archive/test_waiting.py -k a_deleted_table_leaves`, `worker/test_limits.py -k a_worker_whose_disk_is_full`, `archive/test_relaying.py -k a_coordinator_archives` |
+| A30 | tiles on workers' disks | back | promises.md 6 and 7, settings.md | `archive/test_waiting.py -k a_deleted_table_leaves`, `worker/test_limits.py -k a_worker_whose_disk_is_full`, `archive/test_relaying.py -k a_coordinator_archives`, `archive/test_leftovers.py -k a_cancelled_job` |
 | A31 | backups are private, and bear faults | back, with a new test | backup.md | `backup/test_accepting.py -k an_interrupted_backup`, `backup/test_marks.py -k a_backup_outlives`, `backup/test_marks.py -k nothing_is_collected_or_backed_up` |
 | A32 | a stray ledger deletes and overwrites nothing | back | backup.md, promises.md 6 | `backup/test_claims.py -k neither_collects`, `ops/postgres_ha/test_old_disks.py -k a_disk_that_knows_a_mark` |
 | A33 | PostgreSQL's settings, clocks and failover are checked | back; `fsync` and `full_page_writes` had no test | operating.md | `ops/test_single_ledger.py -k an_operators_own_server`, `ledger/test_own_postgresql.py -k a_database_of_another_encoding`, `ops/test_up.py -k the_doctor_notices_a_wrong_clock` |
 | A34 | reads and logs are bounded | back | operating.md | `ledger/test_long_history.py -k no_call_reads`, `ops/test_children.py -k a_log_stays_bounded` |
-| A35 | keys, ports, folders and audit entries | back | security.md, sharing.md | `store/test_access.py -k the_s3_key_administers`, `ops/test_strangers.py -k the_ledgers_password`, `ops/test_strangers.py -k a_dead_nodes_port`, `api/test_privacy.py -k the_audit_log_tells`, `client/test_stored_filters.py -k a_copy_of_a_colleagues` |
+| A35 | keys, ports, folders and audit entries | back | security.md, sharing.md | `store/test_access.py -k the_s3_key_administers`, `ops/test_strangers.py -k the_ledgers_password`, `ops/test_strangers.py -k a_dead_nodes_port`, `ops/test_strangers.py -k a_folder_of_another_account`, `api/test_privacy.py -k the_audit_log_tells`, `client/test_stored_filters.py -k a_copy_of_a_colleagues` |
 | A36 | a full Ceph node; the weekly check; a failed `up` | back; the weekly check had no test | store.md, operating.md | `history/test_half_alive_replicated.py -k the_replicated_cluster`, `store/test_replicated.py -k ceph_checks_all_copies`, `ops/test_up.py -k options_with_which`, `ops/test_up.py -k it_restarts_nothing` |
 | A37 | workers on your own Ray | back | ray.md | `engine/test_own_ray.py -k workers_that_ray_has_dropped`, `engine/test_own_ray.py -k workers_follow_rays_nodes`, `ledger/test_known_machines.py -k a_quarantine_outlasts` |
 | A38 | the page saves what `fetch` does; errors as JSON | mended | http.md, using.md | `pc_relate/test_job.py -k the_page_has_the_files`, `cli/test_commands.py -k the_steps_can_be_taken` |
@@ -62,7 +65,7 @@ We considered bringing the old pages back, which would have doubled the manual. 
 | B4 | `/pairs` and `/text` have no hash | the manual is true; the page believes neither | http.md | `api/test_page.py -k neither_pairs_nor_sample_ids`, `api/test_page.py -k a_file_that_a_coordinator_has_changed` |
 | B5 | a damaged store node | mended, as A1 | store.md | `store/test_catching_up.py -k a_node_with_damaged_files` |
 | B6 | without any one node | as A2 | store.md, failures.md | `store/test_two_of_three.py -k two_serve_again` |
-| B7 | reading while the store is down | the manual is true | promises.md 6 | `history/test_unarchived.py -k every_promise_is_kept_while_the_holders_of_unarchived_tables_are_struck` |
+| B7 | reading while the store is down | the manual is true | promises.md 6 | `history/test_lost_tiles.py -k results_of_many_tiles` |
 | B8 | why a job fails | the manual is true | promises.md 1 | `ledger/test_room.py -k an_answer_that_outgrows`, `coordinator/test_poison_jobs.py -k a_job_that_breaks_every_owner` |
 | B9 | spares, and both inputs | the manual is true | promises.md 3 | `planning/test_planner.py -k spares_are_twelve_percent`, `planning/test_planner.py -k by_default_both_inputs` |
 | B10 | a lost rack | the stronger sentence stands | promises.md 3 | `scheduling/test_racks.py -k a_job_outlasts_a_rack` |
@@ -70,7 +73,7 @@ We considered bringing the old pages back, which would have doubled the manual. 
 | B12 | who cancels | the manual is true | sharing.md | `api/test_privacy.py -k administrators_see_and_cancel` |
 | B13 | the help of `cohorts delete` and `groups add` | the help is true | `--help` | `growing/test_appending.py -k a_deletion_spares_a_batch`, `ledger/test_passing_on.py -k a_groups_result_reaches_only_members_to_whom_its_input_was_open` |
 | B14 | exceptions to revoking and erasing | mended for late requests and kept files; the rest is listed | promises.md 7 | `backup/test_accepting.py -k an_old_ledgers_tokens`, `folder/test_conversion.py -k old_files_in_doubt_keep_only` |
-| B15 | memory for millions of markers | the manual is true | limits.md, pca.md | `planning/test_admission.py -k only_the_registered_workers`, `worker/test_long_tallies.py -k two_tallies` |
+| B15 | memory for millions of markers | the manual is true | limits.md, pca.md | `planning/test_planner.py -k a_million_markers`, `pc_relate/test_arithmetic.py -k millions_of_markers`, `worker/test_long_tallies.py -k two_tallies` |
 | B16 | a large job is never starved | mended; two gaps are **open** ([N1138](bugs/N1138-a-job-waits-for-room-until-something-is-deleted.md)) | limits.md | `ledger/test_room.py -k later_jobs_cannot_take_that_room` |
 | B17 | the store's port | mended | security.md | `deploy/test_firewall.py -k a_job_runs_behind_the_rules` |
 | B18 | who can read `cluster.toml` | the manual is true | security.md | `ops/test_machines.py -k the_pools_file_starts_no_other_role` |

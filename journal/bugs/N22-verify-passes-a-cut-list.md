@@ -10,5 +10,5 @@ Status: fixed. Found by a testing model.
 
 **Cost.** A list without provenance is refused until its cutoff is given.
 
-**Test.** `test_a_matrix_that_has_lost_its_ids_does_not_pass` in `tests/client/test_verifying_labels.py`. The first test of `test_verifying_entries.py` demanded that a right
+**Test.** `test_a_matrix_that_has_lost_a_part_does_not_pass` in `tests/client/test_verifying_labels.py`. The first test of `test_verifying_entries.py` demanded that a right
 list pass without a minimum. It now demands that it pass with one, and that no list pass without.

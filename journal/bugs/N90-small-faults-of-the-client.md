@@ -10,4 +10,4 @@ Status: fixed. Found by a testing model.
 
 **Cost.** `kinship` and `grm` of files that name chromosomes by accession now leave out X, Y and MT, so their results change. Those of other species still count as autosomes. To join arrays as chr1, chr10, chr2 on purpose, pass a list in Python.
 
-**Test.** The tests from `test_a_file_name_that_is_not_utf8_is_refused` on, in `tests/genotypes/test_misread_inputs.py`. The link was one of the test's own. `test_a_matrix_that_has_lost_its_ids_does_not_pass` now writes a `.grm.N.bin`, so that its matrix is whole before it loses its IDs.
+**Test.** The tests from `test_a_file_name_that_is_not_utf8_is_refused` on, in `tests/genotypes/test_misread_inputs.py`. The link was one of the test's own. `test_a_matrix_that_has_lost_a_part_does_not_pass` now writes a `.grm.N.bin`, so that its matrix is whole before it loses its IDs.

@@ -26,3 +26,12 @@ def test_unchecked_tiles_go_when_their_owner_or_their_workers_have_restarted(clu
             wait_until(lambda: not tile_files(*cluster.workers, job=job), "the tiles to be cleared away")
             assert job.state == "running"
     assert (job.result(120)[:] == matrices.product(A, B)).all()
+
+
+def test_a_cancelled_job_leaves_no_tile(cluster):
+    client = cluster.connect()
+    with cluster.holding("check"):
+        job = client.submit(client.upload(A), client.upload(B), reuse=False)
+        wait_until(lambda: tile_files(*cluster.workers, job=job), "a tile to be synced")
+        job.cancel()
+    wait_until(lambda: not tile_files(*cluster.workers, job=job), "the tiles to be cleared away")

@@ -63,11 +63,12 @@ def test_a_sparse_matrix_without_provenance_is_held_to_the_cutoff_that_is_given(
         kinmul.verify(save(9), "a.bed")
 
 
-def test_a_matrix_that_has_lost_its_ids_does_not_pass():
+@pytest.mark.parametrize("lost", ["m.grm.id", "m.grm.N.bin"])
+def test_a_matrix_that_has_lost_a_part_does_not_pass(lost):
     side = {"digest": kinmul.verify(save_matrix(FAMILIES), "a.bed").digests[0], "sources": ["a.bed"]}
     Path("m.grm.json").write_text(json.dumps({"method": "gcta", "provenance": {"inputs": [side]}}))
     MARKERS[np.tril_indices(9)].astype("<f4").tofile("m.grm.N.bin")
     assert kinmul.verify("m.grm.bin", "a.bed").provenance_compared
-    Path("m.grm.id").unlink()
-    with pytest.raises(kinmul.Refused, match=r"grm\.id"):
+    Path(lost).unlink()
+    with pytest.raises(kinmul.Refused, match=lost.removeprefix("m.")):
         kinmul.verify("m.grm.bin", "a.bed")

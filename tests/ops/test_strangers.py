@@ -1,6 +1,7 @@
 """What somebody without a token can get: another account of the machine, or anybody who can connect."""
 
 import contextlib
+import os
 import resource
 import socket
 import stat
@@ -73,6 +74,14 @@ def test_a_folder_of_all_accounts_is_refused_and_left_as_it_is(tmp_path):
     done = subprocess.run([*KINMUL, "up", "--dir", tmp_path], capture_output=True, text=True, timeout=60)
     assert done.returncode == 1 and "use a folder inside it" in " ".join(done.stderr.split())
     assert stat.S_IMODE(tmp_path.stat().st_mode) == 0o1777
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a folder away")
+def test_a_folder_of_another_account_is_refused(tmp_path):
+    os.chown(tmp_path, 61234, -1)
+    done = subprocess.run([*KINMUL, "up", "--dir", tmp_path], capture_output=True, text=True, timeout=60)
+    assert done.returncode == 1 and "belongs to another account" in " ".join(done.stderr.split())
+    assert not any(tmp_path.iterdir())
 
 
 def test_an_impostor_gets_no_token_even_if_it_asks_the_coordinator_for_the_proof(cluster):
