@@ -15,7 +15,7 @@ We considered bringing the old pages back, which would have doubled the manual. 
 | | what | verdict | page | tests |
 | --- | --- | --- | --- | --- |
 | A1 | a damaged store node heals | mended | store.md | `store/test_catching_up.py -k a_node_with_damaged_files`, `store/test_replicated.py -k a_daemon_that_dies` |
-| A2 | two store nodes serve after a power cut | mended for three nodes; **open** for more ([N1201](bugs/N1201-a-larger-store-waits-for-every-node.md)) | store.md | `store/test_two_of_three.py -k two_serve_again`, `open_bugs/test_larger_stores.py -k three_of_four` |
+| A2 | two store nodes serve after a power cut | mended for three nodes; **open** for more ([N1201](bugs/N1201-a-larger-store-waits-for-every-node.md)), and if a ledger node is dead too ([N1380](bugs/N1380-two-ledger-nodes-wait-for-the-third.md)) | store.md | `store/test_two_of_three.py -k two_serve_again`, `open_bugs/test_larger_stores.py -k three_of_four` |
 | A3 | no job waits for a slow worker | mended: exact PCA has three keepers where they fit | pca.md | `steps/test_kept_matrix.py -k of_three_keepers` |
 | A4 | the code | the manual is true | algorithm.md, promises.md 3 | `coordinator/test_parity.py -k every_grid_code_decodes` |
 | A5 | `verify` tests every kind of result | mended; it names what it takes as given | using.md, pca.md, pc-relate.md | `pc_relate/test_job.py -k verify_rechecks_the_components`, `steps/test_weak_components.py -k verify_finds_an_omitted` |

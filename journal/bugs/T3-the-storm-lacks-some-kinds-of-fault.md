@@ -12,4 +12,6 @@ Under CI, a mount that fails was already a failure. Now a machine with too littl
 
 **Cost.** Two tests of about eight minutes on a busy machine, beside the others. CI needs 80 GB of memory and 16 cores.
 
+Six of the newer episodes followed, in `tests/history/test_lost_tiles.py` and `test_last_changes.py`. The others are still played only by hand. `headless`, `crowd`, `overflowing` and `analyses/miscompute` take 30 to 50 s each, and are the next to repeat and add.
+
 **Test.** `tests/history/test_half_alive_single.py`, `tests/history/test_half_alive_replicated.py` and `tests/test_needs.py`. The first two passed 5 runs of 5 in their first form and 3 of 3 in their last, on a busy machine but not on two pinned cores. A node that ignored SIGTERM would be killed after 20 s, and pass.
