@@ -97,14 +97,14 @@ def test_a_view_of_a_view_can_be_named(client, path):
 
 def test_the_views_of_a_view_that_is_named_outlive_its_parent_too(cluster, client, path):
     middle = (parent := client.upload(path)).filter(keep=PARENT.samples[1:])
-    view = middle.filter(keep=CHOSEN["keep"]).filter(extract=CHOSEN["extract"][2:])
+    view = (between := middle.filter(keep=CHOSEN["keep"])).filter(extract=CHOSEN["extract"][2:])
     middle.rename("kept")
     parent.delete()
     wait_until(lambda: not objects(cluster, parent), "the parent to be collected")
     calls = CALLS[:, 2:]
     assert np.array_equal(client.submit(view, client.upload(calls[:2])).result(), product(calls, calls[:2]))
     middle.delete()
-    assert view.id not in [each.id for each in client.cohorts()]
+    assert not {parent.id, middle.id, between.id, view.id} & {each.id for each in client.cohorts()}
 
 
 def test_views_fit_where_a_copy_is_refused(client):
