@@ -23,6 +23,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1014 | [`--align` can give too low kinships for a joint VCF of over 20 samples that keeps rejected sites as 0/0, or for its `.bed`](N1014-variant-sites-that-go-unseen.md) | a reviewing model |
 | R33 | [With TLS, a 16 x 16 job can take minutes if all its spares are frozen and many workers share a core](R33-a-wide-code-under-tls.md) | the suite |
 | N1345 | [PC-Relate distorts the kinships of people who have markers that nearly all of their ancestry's training samples lack](N1345-markers-that-an-ancestry-lacks.md) | simulation |
+| N1380 | [After a power cut, two nodes of the replicated ledger wait for the third, or for an empty one in its place](N1380-two-ledger-nodes-wait-for-the-third.md) | a testing model |
 
 ## Settled
 
@@ -549,3 +550,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1342 | [A smaller array's samples are projected too far out, and PC-Relate with `--pcs N` makes them relatives](N1342-a-smaller-array-is-projected-too-far-out.md) | a testing model |
 | N1343 | [PC-Relate makes siblings of all strangers of an ancestry that was typed on a small array](N1343-an-ancestry-on-a-small-array.md) | a testing model |
 | N1344 | [Nearly empty samples in `--train` become PC-Relate's components](N1344-nearly-empty-samples-in-train.md) | simulation |
+| N1381 | [The web page goes on saying that a tile is being recomputed](N1381-the-pages-error-outlasts-its-cause.md) | a testing model |
+| N1382 | [A duplicated request to delete a job, or to forget a worker, says `not-found`](N1382-a-duplicated-deletion-says-not-found.md) | a testing model |
+| N1383 | [In a Ceph bucket of an earlier version, a gateway that is frozen for a week can leave deleted genotypes](N1383-an-earlier-bucket-forgets-writes-after-a-week.md) | a reviewing model |
+| N1384 | [The test of the heat map fails now and then on a busy machine](N1384-the-heat-maps-test-races-its-sign-in.md) | the suite |
