@@ -10,6 +10,8 @@ from msgspec.structs import replace
 from kinmul.config import External, Node
 from kinmul.coordinator import maintenance
 from kinmul.integrity import accepting, agreement, deletions, marks
+from kinmul.ledger import reconciling
+from kinmul.ledger.connect import short_connection
 from kinmul.ops import doctor
 from kinmul.ops.backup import transfer
 from kinmul.store import keys
@@ -225,6 +227,31 @@ async def test_what_was_filtered_from_a_colleagues_cohort_waits_for_the_share(si
         assert not await is_kept_after("state = 'deleted'")
     else:
         assert not await is_kept_after("awaits_share_until = now()", derived)
+
+
+@pytest.mark.parametrize("snapshot", ["has the share", "has waited too long for it"])
+async def test_a_second_restore_gives_a_filtered_cohort_its_time_again(
+    sites: list[Site],  # noqa: F811
+    site: Site,
+    tmp_path: Path,
+    snapshot: str,
+):
+    original, derived, sql = await site.upload(), await site.upload(), site.desk.server.sql
+    await site.desk.furnish()
+    sql(f"UPDATE cohorts SET shared = true WHERE id = '{original}'")
+    sql(
+        f"UPDATE cohorts SET user_name = 'bob', name = 'qc', borrowed_from = '{original}' WHERE id = '{derived}'"
+    )
+    [first] = (await site.back_up(tmp_path)).names()
+    with short_connection(site.config) as connection:
+        reconciling.end_all_access(connection)
+    sql(f"UPDATE cohorts SET awaits_share_until = now() WHERE id = '{derived}'")
+    [second] = {*(archive := await site.back_up(tmp_path)).names()} - {first}
+    chosen = first if snapshot == "has the share" else second
+    await transfer.restore(sites[1].config, archive, chosen, despite_damage=False, progress=Mock())
+    await sites[1].desk.ledger.garbage.collect()
+    assert sites[1].desk.server.sql(f"SELECT state FROM cohorts WHERE id = '{derived}'") == ["ready"]
+    assert not await sites[1].desk.ledger.cohorts.find("bob", "qc")
 
 
 @pytest.mark.parametrize("joins", ["before", "afterwards"])

@@ -9,7 +9,7 @@ import psycopg
 import pytest
 
 from kinmul.errors import Refused
-from kinmul.ledger import connect
+from kinmul.ledger import connect, reconciling
 from kinmul.ledger.records.cohorts import PackedLabels
 from kinmul.planning.plan import CohortFacts, Version
 from tests.cluster import wait_until
@@ -251,3 +251,19 @@ async def test_a_deleted_versions_table_is_repaired_while_a_later_one_has_its_ch
     assert "is lost" in await ledger.tables.reopen((await ledger.tables.segments(too_late))[0])
     assert await collected(desk) == {second.id}
     assert [claim.plan.a for claim in await desk.claim()] == [first]
+
+
+@pytest.mark.parametrize("original", ["stays", "is deleted"])
+async def test_after_a_restore_a_filtered_version_returns_with_a_share_of_a_later_one(desk, ledger, original):
+    first, second = await versions(desk, 2, shared=True)
+    copy = await desk.cohort("bob", "filtered")
+    desk.server.sql(f"UPDATE cohorts SET borrowed_from = '{first.id}' WHERE id = '{copy.id}'")
+    with connect.short_connection(desk.server.config) as connection:
+        reconciling.end_all_access(connection)
+    if original == "is deleted":
+        await ledger.cohorts.delete("ann", first.id)
+    assert not await collected(desk) and not await meaning(ledger, "filtered", "bob")
+    desk.server.sql(f"UPDATE cohorts SET shared = true WHERE id = '{second.id}'")
+    assert not await collected(desk) and await meaning(ledger, "filtered", "bob") == copy
+    desk.server.sql("UPDATE cohorts SET shared = false")
+    assert await collected(desk) == {copy.id}

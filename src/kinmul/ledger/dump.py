@@ -249,6 +249,7 @@ def load(
         reconciling.discard(connection, reconciling.unknown(connection, left_over))
         reconciling.delete_again(connection, deleted)
         _describe_the_new_store(connection, restored, lost)
+        reconciling.await_shares(connection)
         withdrawn = withdrawals.apply(connection, later or withdrawals.Withdrawals())
         return withdrawn, None if keep_access else reconciling.end_all_access(connection)
 

@@ -57,13 +57,19 @@ SELECT unnest(%(prefixes)s::text[]), now() + make_interval(secs => %(after_s)s) 
 
 _AWAIT_SHARES = f"""
 UPDATE cohorts derived SET awaits_share_until = now() + interval '14 days'
-WHERE borrowed_from IS NOT NULL AND state = 'ready' AND {not_withdrawn("derived", "derived.user_name")}
+WHERE borrowed_from IS NOT NULL AND state = 'ready'
+    AND (awaits_share_until IS NOT NULL OR {not_withdrawn("derived", "derived.user_name")})
 """
 
 
-def end_all_access(connection: Connection) -> withdrawals.Ended:
-    """As a precaution. So what users have derived from their colleagues' cohorts is only hidden, at first."""
+def await_shares(connection: Connection) -> None:
+    """If this transaction ends a share, what was derived through it is at first only hidden."""
     connection.execute(_AWAIT_SHARES.encode())
+
+
+def end_all_access(connection: Connection) -> withdrawals.Ended:
+    """As a precaution, so it erases nothing."""
+    await_shares(connection)
     return withdrawals.end_all_access(connection)
 
 

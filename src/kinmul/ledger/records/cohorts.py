@@ -87,11 +87,17 @@ def readable_by(user: str) -> str:
 def not_withdrawn(derived: str, user: str) -> str:
     """The condition that the user may still read the colleague's genotypes from which a cohort was derived.
 
-    A later version has those of a deleted one. But a cohort that never had a name goes with its parent.
+    A later version has those of an earlier one. But a cohort that never had a name goes with its parent.
     """
     return f"""(EXISTS (
             SELECT FROM cohorts original WHERE original.id = {derived}.borrowed_from AND {readable_by(user)}
             OFFSET 0)
+        OR EXISTS (
+            SELECT FROM cohorts original, LATERAL (
+                SELECT FROM cohorts later
+                WHERE lineage = original.lineage AND samples > original.samples AND {readable_by(user)}
+                OFFSET 0) AS heir
+            WHERE original.id = {derived}.borrowed_from AND original.state = 'ready' OFFSET 0)
         OR may_read_heir({derived}.borrowed_from, {user}) AND (
             {derived}.name IS NOT NULL OR {derived}.lost_name
             OR (SELECT state = 'ready' FROM cohorts p WHERE p.id = {derived}.parent) IS TRUE))"""

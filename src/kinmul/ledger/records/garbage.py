@@ -107,7 +107,7 @@ WITH deleted AS (
         WHERE borrowed_from IS NOT NULL AND state IN ('staging', 'ready')
             AND NOT {not_withdrawn("derived", "derived.user_name")}
             AND (awaits_share_until > now() AND (
-                SELECT state IN ('ready', 'inherited') FROM cohorts WHERE id = derived.borrowed_from)
+                SELECT state = 'ready' OR has_heir(id, lineage) FROM cohorts WHERE id = derived.borrowed_from)
             ) IS NOT TRUE
         {_BATCH}))
     RETURNING id, user_name
