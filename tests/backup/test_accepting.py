@@ -239,9 +239,8 @@ async def test_a_second_restore_gives_a_filtered_cohort_its_time_again(
     original, derived, sql = await site.upload(), await site.upload(), site.desk.server.sql
     await site.desk.furnish()
     sql(f"UPDATE cohorts SET shared = true WHERE id = '{original}'")
-    sql(
-        f"UPDATE cohorts SET user_name = 'bob', name = 'qc', borrowed_from = '{original}' WHERE id = '{derived}'"
-    )
+    borrowed = f"user_name = 'bob', name = 'qc', borrowed_from = '{original}'"
+    sql(f"UPDATE cohorts SET {borrowed} WHERE id = '{derived}'")
     [first] = (await site.back_up(tmp_path)).names()
     with short_connection(site.config) as connection:
         reconciling.end_all_access(connection)

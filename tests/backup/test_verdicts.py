@@ -111,6 +111,20 @@ async def test_one_rotten_tile_has_the_tables_others_examined(site: Site, monkey
     assert ("upload the same genotypes" in verdict.message) == (cohort == "damaged")
 
 
+async def test_the_real_examiner_tells_a_sound_tile_from_rotten_and_missing_ones(site: Site, monkeypatch):
+    monkeypatch.setattr(maintenance, "LISTING_S", 600)
+    job, ledger, service = await site.unarchived_table(), site.desk.ledger, service_of(site)
+    await site.desk.archive()
+    site.desk.server.sql(f"UPDATE segments SET digest = '{chunks.digest(b'sound')}' WHERE tile = 2")
+    placed = await ledger.tables.locate("ann", job, [0, 1, 2])
+    for tile, content in (1, b"rotten"), (2, b"sound"):
+        await site.store.put(keys.table_tile(*placed[tile].place), content)
+    service.examiner = examiner.Examiner(site.store)
+    assert (await maintenance.examine(service, placed[2], 2)).outcome == "intact"
+    assert (await maintenance.examine(service, placed[0], 0)).outcome == "repairing"
+    assert site.desk.server.sql("SELECT tile FROM segments WHERE good") == [2]
+
+
 async def test_one_users_reports_do_not_keep_out_anothers():
     shared = examiner.Examiner(AsyncMock())
 

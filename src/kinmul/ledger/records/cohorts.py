@@ -92,13 +92,13 @@ def not_withdrawn(derived: str, user: str) -> str:
     return f"""(EXISTS (
             SELECT FROM cohorts original WHERE original.id = {derived}.borrowed_from AND {readable_by(user)}
             OFFSET 0)
-        OR EXISTS (
+        OR (EXISTS (
             SELECT FROM cohorts original, LATERAL (
                 SELECT FROM cohorts later
                 WHERE lineage = original.lineage AND samples > original.samples AND {readable_by(user)}
                 OFFSET 0) AS heir
             WHERE original.id = {derived}.borrowed_from AND original.state = 'ready' OFFSET 0)
-        OR may_read_heir({derived}.borrowed_from, {user}) AND (
+        OR may_read_heir({derived}.borrowed_from, {user})) AND (
             {derived}.name IS NOT NULL OR {derived}.lost_name
             OR (SELECT state = 'ready' FROM cohorts p WHERE p.id = {derived}.parent) IS TRUE))"""
 
