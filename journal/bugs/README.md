@@ -554,3 +554,4 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1382 | [A duplicated request to delete a job, or to forget a worker, says `not-found`](N1382-a-duplicated-deletion-says-not-found.md) | a testing model |
 | N1383 | [In a Ceph bucket of an earlier version, a gateway that is frozen for a week can leave deleted genotypes](N1383-an-earlier-bucket-forgets-writes-after-a-week.md) | a reviewing model |
 | N1384 | [The test of the heat map fails now and then on a busy machine](N1384-the-heat-maps-test-races-its-sign-in.md) | the suite |
+| N1463 | [After a restore, a colleague's filtered cohort is erased though it is shared again in time](N1463-a-restore-still-erases-filtered-cohorts.md) | a testing model |
