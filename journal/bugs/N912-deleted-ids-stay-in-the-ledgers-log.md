@@ -13,4 +13,4 @@ only a tiny table to rewrite, but changes the stored format.
 **Cost.** Requests about cohorts wait while their table is copied, by default twice a day. A replica that is away for over a quarter of the period
 needs a whole copy. With a period under five minutes it keeps less of its log for such a replica: at first it kept 512 MB at any period, and so took two minutes to erase. An operator's own PostgreSQL is not touched.
 
-**Test.** `tests/ops/test_erasing_the_ledger.py`.
+**Test.** `tests/ops/test_erasing_the_ledger.py`. It once missed the kept rows on both standbys, probably since it had listed their files just before a rewrite. One pass must now find those rows and no others.
