@@ -410,6 +410,12 @@ POLICIES = {
         "STUCK_TO_A_PLACE = 1",
         f"{HALF_ALIVE} stuck_workers",
     ),
+    "workers that have synced a tile follow stuck ones": (
+        "state.py",
+        "is_untried = wants_proof and",
+        "is_untried = False and",
+        f"{HALF_ALIVE} ten_machines_of_twelve",
+    ),
     "rest after an error": (
         "policies/troubles.py",
         "now + self._health.rest_s(slot.name)",

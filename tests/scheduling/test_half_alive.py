@@ -107,6 +107,11 @@ def test_stuck_workers_do_not_keep_all_of_a_tiles_places(basis):
         assert ends(Calm(seed, "disk hangs", machines=8, each=1, sick=6, p=1, q=2, basis=basis))
 
 
+def test_a_job_does_not_wait_out_the_hung_disks_of_ten_machines_of_twelve():
+    for seed in range(100):
+        assert ends(Calm(seed, "disk hangs", machines=12, each=1, sick=10, p=2, q=2, basis="grid"))
+
+
 def nearly_all(seed, ailment, basis="lagrange"):
     return Calm(seed, ailment, machines=25, each=1, sick=23, p=1, q=2, basis=basis)
 

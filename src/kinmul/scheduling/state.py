@@ -99,6 +99,7 @@ class Slot:
     failures: int = 0  # of its own, in any stripe, since it last synced a tile. A hung task counts double
     failed_at: float = 0
     stuck: bool = False  # one of its tasks has long been late
+    has_synced: bool = False  # a tile of this job, so its disk worked then
 
     @property
     def power(self) -> float:
@@ -337,13 +338,16 @@ class JobState:
         A machine that keeps failing is asked only if all others do, and then the one that failed longest ago.
         The same holds among its workers. So each has its turn, whatever else speaks for a sick one.
         A worker that is stuck or keeps failing in other stripes counts as having failed at this one too.
+        Where several are stuck with the task, most disks may hang, so those that have synced a tile go first.
         On two machines nobody can be blamed for a spoiled tile. But once the other makes it, the two have
         changed roles, and whichever is at fault no longer does what it fails at.
         """
-        slots = (run.slot for run in runs if run.state is RunState.LATE and run.slot.up)
+        slots = [run.slot for run in runs if run.state is RunState.LATE and run.slot.up]
         late = [key for slot in slots for key in self._strike_keys(kind, slot)]
         if not (late or stripe.strikes):
             return lambda _: True
+
+        wants_proof = sum(slot.stuck for slot in slots) >= STRIKES
 
         def failed_at(key: StrikeKey) -> float:
             count, when = stripe.strikes.get(key, (0, 0))
@@ -352,13 +356,14 @@ class JobState:
 
         def place(worker: Slot | WorkerView) -> tuple[float, ...]:
             machine, own = map(failed_at, self._strike_keys(kind, worker))
+            is_untried = wants_proof and not (isinstance(worker, Slot) and worker.has_synced)
             if isinstance(worker, Slot) and (worker.stuck or worker.failing):
                 anywhere = math.inf if worker.stuck else worker.failed_at
-                return max(machine, anywhere), max(own, anywhere)
-            return machine, own
+                return max(machine, anywhere), max(own, anywhere), is_untried
+            return machine, own, is_untried
 
-        places, sound = map(place, able), (-math.inf, -math.inf)
-        first: tuple[float, ...] = math.inf, math.inf
+        places, sound = map(place, able), (-math.inf, -math.inf, False)
+        first: tuple[float, ...] = math.inf, math.inf, True
 
         def has_its_turn(worker: Slot | WorkerView) -> bool:
             nonlocal first  # a job may have hundreds of workers, so the search goes only as far as it must
@@ -453,7 +458,7 @@ class JobState:
         self._move(run, RunState.FINISHED)
         run.slot.held[run.task.id], run.slot.warm, run.finished_at = run, True, self.now
         if not isinstance(run.task, Multiply) or (self.plan.systematic and run.point < self.plan.needed):
-            run.slot.failures = 0
+            run.slot.failures, run.slot.has_synced = 0, True
         run.stripe.answers += isinstance(run.task, Multiply)
         self._unsettle(run)
 
