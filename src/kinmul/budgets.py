@@ -124,11 +124,13 @@ class Allocator:
         cannot take each other's room for ever.
         """
         room = self._survey.room
-        if room.capacity is None or (self._survey.is_deleting and room.free != room.unreserved):
+        if self._survey.is_deleting and room.free != room.unreserved:
             return None
         stopped = sorted(self._stopped.values(), key=lambda ask: ask.has)
         if not stopped:
             return None
+        if room.capacity is None:
+            return self._grant_on_a_guess(candidates, stopped)
         for ask in sorted(candidates, key=lambda ask: ask.accepted_at):
             others = [each for each in stopped if self._may_restart(ask, each)]
             given_back = sum(each.has for each in others)
@@ -141,6 +143,20 @@ class Allocator:
             self._record(ask, self._slack_after(ask, given_back))
             return ask, others
         return None
+
+    def _grant_on_a_guess(
+        self, candidates: Sequence[Ask], stopped: Sequence[Ask]
+    ) -> tuple[Ask, list[Ask]] | None:
+        """Nobody knows whether a job would fit in a store of unknown size, so an overdue one may try.
+
+        It takes only younger jobs' room, so no two can restart each other.
+        """
+        overdue = [ask for ask in candidates if ask.has and self._is_overdue(ask)]
+        oldest = min(overdue, key=lambda ask: ask.accepted_at, default=None)
+        if not (oldest and (younger := [each for each in stopped if each.accepted_at > oldest.accepted_at])):
+            return None
+        self._record(oldest, None)
+        return oldest, younger
 
     def _record(self, ask: Ask, slack: int | None) -> None:
         self._stopped.pop(ask.job, None)

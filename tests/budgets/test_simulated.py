@@ -86,3 +86,13 @@ def test_room_is_kept_for_a_job_that_lacks_only_what_later_ones_took(taken_by_la
     allocator = Allocator(Survey(Room(1000, 400, 400), 2, [Ask("large", 600, 0)], later=later))
     assert allocator.grant(Ask("tiny", 2, 1))
     assert allocator.grant(Ask("next", 70, 1)) != is_held_back
+
+
+def test_of_answers_that_fill_a_store_of_unknown_size_the_younger_make_way_after_a_day():
+    asks = [Ask(str(at), wants=600, accepted_at=at, has=500, stopped=True) for at in range(3)]
+
+    def decided(now, waiting):
+        return Allocator(Survey(Room(free=0), now, waiting)).grant_by_restarting(waiting[::-1])
+
+    assert decided(PATIENCE_S - 1, asks) is decided(2 * PATIENCE_S, asks[:1]) is None
+    assert decided(PATIENCE_S, asks) == decided(2 * PATIENCE_S, asks) == (asks[0], asks[1:])

@@ -225,3 +225,21 @@ async def test_workers_need_not_keep_the_refused_tiles_of_a_job_that_waits(desk:
     assert await growing.ledger.archive.needed([job]) == set()
     await growing.ledger.cohorts.delete("bob", upload.id)
     assert await growing.claim() == [job] and await growing.ledger.archive.needed([job]) == {job}
+
+
+async def test_of_two_answers_that_fill_a_store_of_unknown_size_the_older_goes_on(desk: Desk, ledger):
+    older, younger = [(await desk.job(minimum=7)).id for _ in range(2)]
+    claims = await desk.claim()
+    for claim in claims:
+        await ledger.ownership.commit(claim.job_id, claim.epoch, TILES[:2], JobProgress(), finished=False)
+        await ledger.archive.refused(claim.job_id, "the store is full")
+    for claim in claims:
+        with pytest.raises(Fenced):
+            await ledger.ownership.commit(claim.job_id, claim.epoch, TILES[2:], JobProgress(), finished=True)
+    assert not await desk.claim()
+    desk.server.sql("UPDATE jobs SET accepted_at = accepted_at - interval '25 h'")
+    [claim] = await desk.claim()
+    assert claim.job_id == older and f"tables/{younger}" in await desk.tombstones()
+    await ledger.ownership.commit(older, claim.epoch, TILES[2:], JobProgress(), finished=True)
+    await desk.archive()
+    assert (await ledger.jobs.get("ann", older)).state == "done" and len(await desk.claim()) == 1

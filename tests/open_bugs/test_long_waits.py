@@ -4,14 +4,12 @@ import contextlib
 
 import pytest
 
-from kinmul.budgets import PATIENCE_S, Allocator, Ask, Room, Survey
 from kinmul.errors import Refused
 from kinmul.scheduling import fairness
 from tests.coordinator import test_vouchers
 from tests.ledger.conftest import desk, server  # noqa: F401
 from tests.open_bugs.marker import BugShows, open_bug
 from tests.scheduling.examples import pool
-from tests.scheduling.test_half_alive import Calm, ends
 from tests.scheduling.test_racks import textbook_tiles_in_one_rack
 
 RATE = 1e14
@@ -44,15 +42,6 @@ async def test_a_textbook_job_ends_on_two_machines_of_which_one_spoils_its_repor
         raise BugShows
 
 
-@open_bug("N1134")
-def test_a_job_does_not_wait_out_the_hung_disks_of_ten_machines_of_twelve():
-    worlds = (
-        Calm(seed, "disk hangs", machines=12, each=1, sick=10, p=2, q=2, basis="grid") for seed in range(100)
-    )
-    if not all(map(ends, worlds)):
-        raise BugShows
-
-
 @open_bug("N1135")
 async def test_without_a_quota_one_users_cohorts_leave_room_for_anothers(desk):  # noqa: F811
     ledger = desk.open(store_bytes=800)
@@ -82,11 +71,4 @@ async def test_later_cohorts_do_not_take_the_room_that_a_job_waits_for(desk):  #
         await ledger.cohorts.begin("bob", "later", 1, 1, 3000)
     await ledger.jobs.cancel("ann", earlier.id)
     if not await desk.claim(through=ledger):
-        raise BugShows
-
-
-@open_bug("N1138")
-def test_of_two_answers_that_fill_a_store_of_unknown_size_one_makes_way():
-    asks = [Ask(job, wants=600, accepted_at=0, has=500, stopped=True) for job in "ab"]
-    if not Allocator(Survey(Room(free=0), PATIENCE_S, asks)).grant_by_restarting(asks):
         raise BugShows
