@@ -575,6 +575,23 @@ def test_the_form_never_has_another_cohort_than_was_chosen(page: Page, ann: Call
     expect(page.locator("[name=a]")).to_have_value(leeds)
 
 
+def test_a_proxys_late_copy_of_a_refused_submission_starts_no_job(page: Page, ann: Caller, bob: Caller):
+    share = f"/shares/{(cohort := bob.upload(genotypes(16)))}/{ann.name}"
+    bob.ask("PUT", share)
+    sign_in(page, ann.token)
+    page.get_by_role("link", name="Cohorts").click()
+    press(page, "New job", f"tr:has-text('{cohort}')")
+    expect(page.locator("[name=a]")).to_have_value(cohort)
+    bob.ask("DELETE", share)
+    with page.expect_response(lambda each: each.url.endswith("/v1/jobs")) as answer:
+        page.locator("#new-job").evaluate("form => form.requestSubmit()")
+    assert answer.value.status == 404
+    bob.ask("PUT", share)
+    sent = answer.value.request
+    assert ann.http.post("/jobs", content=sent.post_data, headers=sent.headers).is_client_error
+    assert ann.ask("GET", "/jobs") == []
+
+
 def test_a_revoked_user_leaves_nothing_in_the_tab(page: Page, cluster: Cluster, ann: Caller):
     cohort = ann.upload(genotypes(18), name="secret-study")
     sign_in(page, ann.token)

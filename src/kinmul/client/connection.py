@@ -18,7 +18,14 @@ from kinmul.client.job import Job
 from kinmul.client.results.pairs import Pairs
 from kinmul.client.results.sparse import SparseTable
 from kinmul.client.results.table import Table
-from kinmul.client.transport.service import TIMEOUT_S, RefusedOnRepeat, ServiceConnection, path_of, validated
+from kinmul.client.transport.service import (
+    TIMEOUT_S,
+    RefusedOnRepeat,
+    ServiceConnection,
+    new_attempt,
+    path_of,
+    validated,
+)
 from kinmul.client.transport.transfer import Progress
 from kinmul.data.cohorts.name_lists import mostly_not_found, read_lists
 from kinmul.data.cohorts.reading import Missing, Reading, ReadingOptions, with_options
@@ -313,7 +320,7 @@ class Client:
         """Sends a job request in the form that the HTTP API takes. Most callers want `submit`."""
         if submission.key is None:  # with a key, the client's own retries cannot start a second job
             submission = submission.model_copy(update={"key": uuid.uuid4().hex})
-        attempt, work_s = {models.ATTEMPT_HEADER: uuid.uuid4().hex}, self._planning_s(submission)
+        attempt, work_s = new_attempt(), self._planning_s(submission)
 
         def send(**query: bool) -> Job:
             info = self._service.call(
@@ -499,7 +506,7 @@ class Client:
         user = validated(models.NewUser, name=name, admin=admin, lifetime_s=lifetime_s, renewable=renewable)
         existed = any(other.name == name for other in self.users())
         try:
-            return self._service.call(models.Token, "POST", "/users", user).token
+            return self._service.call(models.Token, "POST", "/users", user, headers=new_attempt()).token
         except RefusedOnRepeat as refusal:
             if existed or refusal.reason != "bad-input":
                 raise

@@ -3,6 +3,7 @@
 import math
 import os
 import random
+import secrets
 import ssl
 import threading
 import time
@@ -34,6 +35,11 @@ SILENCE_S = 30.0  # a connection that carries nothing for so long is given up
 MIN_HEDGE_DELAY_S = 0.4  # beyond a call's own work; a researcher may be a continent away
 _HEADERS = {"Content-Type": "application/json", "User-Agent": f"kinmul/{version('kinmul')}"}
 FAULTY_COORDINATOR = "try again, and tell the operator, since a coordinator's memory may be faulty"
+
+
+def new_attempt() -> dict[str, str]:
+    """The header by which the service knows all copies of a request, also those that a proxy makes."""
+    return {models.ATTEMPT_HEADER: secrets.token_hex(16)}
 
 
 class RefusedOnRepeat(Refused):
@@ -247,9 +253,10 @@ class ServiceConnection:
         deadline = time.monotonic() + self.timeout_s
         while True:
             key = self.call(models.IssuedKey, "POST", "/keys").key
+            keyed = {**(query or {}), "key": key}
             try:
                 return self.call(
-                    answer, method, path, body, query={**(query or {}), "key": key}, work_s=work_s
+                    answer, method, path, body, query=keyed, headers=new_attempt(), work_s=work_s
                 )
             except Refused as refusal:
                 if models.OVERTAKEN not in str(refusal) or time.monotonic() > deadline:

@@ -4,6 +4,7 @@ It runs before FastAPI, which would read and parse a stranger's body before aski
 """
 
 import asyncio
+import base64
 import hmac
 import json
 import re
@@ -57,8 +58,8 @@ _BASE64 = f"{string.ascii_letters}{string.digits}+/=\\".encode()  # some writers
 _SUBMISSION = "POST /v1/jobs"  # it stores nothing that cannot be computed again, except in the ledger
 
 
-def new_token() -> str:
-    return f"km_{secrets.token_urlsafe(32)}"
+def new_token(unguessable: bytes = b"") -> str:
+    return "km_" + base64.urlsafe_b64encode(unguessable or secrets.token_bytes(32)).decode().rstrip("=")
 
 
 def problem(reason: str, message: str, status: int | None = None) -> Response:

@@ -31,6 +31,9 @@ RECHECK_S = 2.0  # a long poll looks again this often, in case a notification wa
 UNASKED_S = 0.25  # for which a job that runs here is waited for before the ledger is asked about it
 
 Limit = Annotated[int, Query(ge=1, le=1000)]
+Attempt = Annotated[
+    models.Key | None, Header(alias=models.ATTEMPT_HEADER)
+]  # all copies of a request share it
 
 router = APIRouter(prefix="/v1", tags=["jobs"])
 log = logging.getLogger(__name__)
@@ -47,7 +50,7 @@ async def dry_run(asked: models.Submission, user: Caller, service: Served) -> mo
 async def submit(
     asked: models.Submission,
     request: Request,
-    attempt: Annotated[models.Key | None, Header(alias=models.ATTEMPT_HEADER)] = None,
+    attempt: Attempt = None,
     withdraw: bool = False,
 ) -> models.JobInfo:
     """Answers once the job and its plan are durably stored. With a key it is safe to repeat.

@@ -1,15 +1,17 @@
 """Routes for users, their tokens, and the data that they leave behind."""
 
+import hmac
 import logging
 
 import msgspec
 from fastapi import APIRouter, Request
 
 from kinmul.coordinator.api.gate import new_token
-from kinmul.coordinator.api.jobs import Limit
+from kinmul.coordinator.api.jobs import Attempt, Limit
 from kinmul.coordinator.service import Caller, Reference, Served, Service, not_found, require_admin
 from kinmul.errors import Refused
 from kinmul.ledger.access.users import ADMIN, User
+from kinmul.ledger.idempotency import has_turn
 from kinmul.net.proof import token_hash
 from kinmul.protocol import models
 from kinmul.store import versions
@@ -51,10 +53,15 @@ async def list_users(user: Caller, service: Served) -> list[models.UserInfo]:
 
 
 @router.post("/users")
-async def add_user(asked: models.NewUser, user: Caller, service: Served) -> models.Token:
-    """Adds a user and returns their token. Only its hash is kept, so it cannot be shown again."""
+async def add_user(
+    asked: models.NewUser, user: Caller, service: Served, attempt: Attempt = None
+) -> models.Token:
+    """Adds a user and returns their token. Only its hash is kept, so it cannot be shown again.
+
+    Copies of the request that have the same `Kinmul-Attempt` get the same token.
+    """
     require_admin(user)
-    token, added = new_token(), User(asked.name, asked.admin)
+    token, added = _token_for(service, attempt, user.name, asked.name), User(asked.name, asked.admin)
     if not await service.ledger.users.add(
         added, token_hash(token), by=user.name, lifetime_s=asked.lifetime_s, renewable=asked.renewable
     ):
@@ -70,9 +77,14 @@ async def replace_token(
     service: Served,
     terms: models.TokenTerms | None = None,
     key: models.Key | None = None,
+    attempt: Attempt = None,
 ) -> models.Token:
-    """Returns a new token for a user. The old one stops working."""
-    token = new_token()
+    """Returns a new token for a user. The old one stops working.
+
+    Copies of the request that have the same issued key and `Kinmul-Attempt` get the same token.
+    """
+    # Without such a key, an attempt that is used again would bring an earlier token back.
+    token = _token_for(service, attempt, user.name, name, key) if has_turn(key) else new_token()
     await _set_token(service, user, name, token_hash(token), key, terms or models.TokenTerms())
     if not await service.ledger.users.holder_of(token_hash(token)):
         raise Refused("bad-input", models.KEY_USED)
@@ -119,6 +131,14 @@ async def _accounts(service: Service, name: str | None) -> list[models.UserInfo]
         models.UserInfo(**msgspec.structs.asdict(account), quota_bytes=quota)
         for account in await service.ledger.users.accounts(name)
     ]
+
+
+def _token_for(service: Service, attempt: str | None, *request: str | None) -> str:
+    """The same for all copies of a request, so that any answer has it. The attempt is stored nowhere."""
+    if not attempt:
+        return new_token()
+    secret = service.config.secrets.admin_token.encode()
+    return new_token(hmac.digest(secret, msgspec.json.encode(["token", attempt, *request]), "sha256"))
 
 
 async def _issued(service: Service, name: str, token: str) -> models.Token:

@@ -29,7 +29,7 @@ async function send(path, body, method, patience) {
   }
   const answer = await fetch(`v1/${path}`, {
     method,
-    headers: { Authorization: `Bearer ${sessionStorage.token}`, "Content-Type": "application/json" },
+    headers: { Authorization: `Bearer ${sessionStorage.token}`, "Content-Type": "application/json", "Kinmul-Attempt": freshKey() },
     body: JSON.stringify(body),
     signal: AbortSignal.timeout(patience),
   });
