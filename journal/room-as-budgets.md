@@ -53,7 +53,7 @@ Within that share the rule of the spare tenth applies again, so the smallest job
 missed its time in 6 of 18 settings.
 
 **What is not solved.** Where tables never expire, no time can be stated. Cohorts that arrive during a turn can use up the others' share, or end the turn. One user's large jobs
-can have one turn after another. A store of unknown size restarts nobody.
+can have one turn after another. A store of unknown size restarts nobody for a day ([N1422](bugs/N1422-answers-fill-a-store-of-unknown-size.md)).
 
 ## What the claim, the commit and the archive cost
 

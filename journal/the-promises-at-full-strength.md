@@ -74,7 +74,7 @@ We considered bringing the old pages back, which would have doubled the manual. 
 | B13 | the help of `cohorts delete` and `groups add` | the help is true | `--help` | `growing/test_appending.py -k a_deletion_spares_a_batch`, `ledger/test_passing_on.py -k a_groups_result_reaches_only_members_to_whom_its_input_was_open` |
 | B14 | exceptions to revoking and erasing | mended for late requests and kept files; the rest is listed | promises.md 7 | `backup/test_accepting.py -k an_old_ledgers_tokens`, `folder/test_conversion.py -k old_files_in_doubt_keep_only` |
 | B15 | memory for millions of markers | the manual is true | limits.md, pca.md | `planning/test_planner.py -k a_million_markers`, `pc_relate/test_arithmetic.py -k millions_of_markers`, `worker/test_long_tallies.py -k two_tallies` |
-| B16 | a large job is never starved | mended; two gaps are **open** ([N1138](bugs/N1138-a-job-waits-for-room-until-something-is-deleted.md)) | limits.md | `ledger/test_room.py -k later_jobs_cannot_take_that_room` |
+| B16 | a large job is never starved | mended; one gap is **open** ([N1138](bugs/N1138-a-job-waits-for-room-until-something-is-deleted.md)) | limits.md | `ledger/test_room.py -k later_jobs_cannot_take_that_room` |
 | B17 | the store's port | mended | security.md | `deploy/test_firewall.py -k a_job_runs_behind_the_rules` |
 | B18 | who can read `cluster.toml` | the manual is true | security.md | `ops/test_machines.py -k the_pools_file_starts_no_other_role` |
 | B19 | the order of starts | mended | failures.md | `ops/test_machines.py -k nodes_started_in_any_order`, `integrity/test_every_order.py -k no_order_of_faults` |
