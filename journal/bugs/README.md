@@ -11,10 +11,9 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1081 | [A block of a large table that goes blank under the running ledger is noticed only after some minutes](N1081-a-block-goes-blank-under-the-running-ledger.md) | a testing model |
 | N1132 | [Small jobs can wait behind larger ones, after 200 jobs beside one long job or behind a job that far outlasts its forecast](N1132-small-jobs-can-wait-behind-larger-ones.md) | a reviewing model |
 | N1133 | [On a pool of two machines, a textbook job waits for a third if one of them spoils every report](N1133-two-machines-and-a-spoiling-checker.md) | a reviewing model |
-| N1134 | [If the disks of nearly all machines hang at once, a job can stand still for two minutes](N1134-most-disks-hang.md) | a reviewing model |
 | N1135 | [Unless the operator sets a quota, one user can fill the store](N1135-one-user-can-fill-the-store.md) | a reviewing model |
 | N1136 | [If the other racks have only a worker or two, a job may not be done until the store is back](N1136-last-tiles-stay-in-one-rack.md) | a testing model |
-| N1138 | [A job waits until something is deleted if later uploads take its room, or if jobs together fill an S3 of unknown size](N1138-a-job-waits-for-room-until-something-is-deleted.md) | a reviewing model |
+| N1138 | [A job waits until something is deleted if later uploads take its room](N1138-a-job-waits-for-room-until-something-is-deleted.md) | a reviewing model |
 | N162 | [An account on a cluster's own machine can use up the ledger's connections](N162-other-programs-ports-are-unbounded.md) | a testing model |
 | N1200 | [Without `--tls`, a relay at a stopped ledger's port can read and change what coordinators ask](N1200-the-bundled-ledger-speaks-no-tls.md) | a reviewing model |
 | N1201 | [After a power cut, a replicated ledger, or a store of four or more nodes, waits for every node](N1201-a-larger-store-waits-for-every-node.md) | a reviewing model |
@@ -29,6 +28,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
+| N1134 | [If the disks of nearly all machines hang at once, a job can stand still for two minutes](N1134-most-disks-hang.md) | a reviewing model |
 | N1168 | [A ledger that goes back to a very recent snapshot can lose audit entries of reads unnoticed](N1168-the-last-reads-can-leave-the-audit-log.md) | a reviewing model |
 | N1170 | [Witnesses with empty disks outvote those that remember](N1170-emptied-witnesses-outvote-the-others.md) | a testing model |
 | N1171 | [Until a coordinator runs, a clean stop of the ledger counts as a crash](N1171-a-clean-stop-counts-as-a-crash.md) | a testing model |
@@ -555,3 +555,6 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1383 | [In a Ceph bucket of an earlier version, a gateway that is frozen for a week can leave deleted genotypes](N1383-an-earlier-bucket-forgets-writes-after-a-week.md) | a reviewing model |
 | N1384 | [The test of the heat map fails now and then on a busy machine](N1384-the-heat-maps-test-races-its-sign-in.md) | the suite |
 | N1463 | [After a restore, a colleague's filtered cohort is erased though it is shared again in time](N1463-a-restore-still-erases-filtered-cohorts.md) | a testing model |
+| N1420 | [Behind a proxy that repeats requests, a new token is issued and nobody gets it](N1420-a-repeated-request-loses-a-token.md) | a testing model |
+| N1421 | [A submission that the page was refused can still run](N1421-the-pages-refused-submission-runs.md) | a reviewing model |
+| N1422 | [Jobs with a minimum that together fill an S3 of unknown size all wait](N1422-answers-fill-a-store-of-unknown-size.md) | a reviewing model |
