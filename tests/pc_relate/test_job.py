@@ -391,6 +391,21 @@ def test_verify_filters_each_part_of_a_grown_cohort_as_it_was_filtered(client, t
         kinmul.verify(out, first, batches=[batch], align=True, maf=0.1, **given)
 
 
+@pytest.mark.parametrize(("of_batches", "midway"), [({"chr": "1,2"}, {}), ({}, {"maf": 0.1})])
+def test_verify_follows_a_filter_of_the_batches_alone_or_between_them(client, tmp_path, of_batches, midway):
+    people, given = study(60, 900), {"missing": "pairwise"}
+    first, *batches = (
+        write(people.take(slice(top, top + 20)), tmp_path / f"{top}.bed") for top in (0, 20, 40)
+    )
+    grown = client.append(client.upload(first, **given), batches[0], align=True, **given, **of_batches)
+    grown = grown.filter("filtered", **midway) if midway else grown
+    grown = client.append(grown, batches[1], align=True, **given, **of_batches)
+    kinmul.multiply(grown, client=client, **given).save(out := tmp_path / "t.npy")
+    assert kinmul.verify(
+        out, first, batches=batches, align=True, **given | of_batches | midway
+    ).provenance_compared
+
+
 def test_verify_aligns_a_grown_cohort_as_a_whole_only_if_its_job_did(client, tmp_path):
     people, at, given = (
         replace(study(60, 3000), calls=families(60, 3000)),

@@ -84,9 +84,19 @@ def read_grown(
 
     But a part gets those filters that the cohort's `recorded` steps show it to have had by itself.
     """
+    only_batches, appends = (
+        _lists_of_batches(recorded),
+        [at for at, each in enumerate(recorded) if each.step == APPEND],
+    )
+    for count in reversed(range(1, len(appends))):
+        since = appends[count - 1] + 1
+        if _DROPS.keys() & {each.step for each in recorded[since : appends[count]]}:  # it was filtered midway
+            first = read_grown(first, batches[:count], reading, recorded[: appends[count]])
+            batches, recorded = batches[count:], recorded[since:]
+            break
     own = _own_filters(recorded) + [set()] * (1 + len(batches))
     of_first, *of_batches = (_without(reading, _DROPS.keys() - each) for each in own)
-    old = read_source(first, replace(of_first, align=False))
+    old = read_source(first, replace(_without(of_first, only_batches), align=False))
     described: dict[str, Any] = {name: getattr(old, name) for name in ("name", "labels", "report", "steps")}
     cohort = View.of(_AllSamples(old), np.arange(old.samples), **described)
     parts = [
@@ -118,7 +128,14 @@ def left_to_filter(reading: Reading, recorded: Sequence[Step]) -> Reading:
     of_whole = {step.step for step in takewhile(lambda step: step.step != APPEND, reversed(recorded))}
     if _own_filters(recorded) and "align" not in of_whole:
         reading = replace(reading, align=False)
-    return _without(reading, set().union(*_own_filters(recorded)) - of_whole)
+    earlier = (_DROPS.keys() & {step.step for step in recorded}).union(*_own_filters(recorded))
+    return _without(reading, earlier - of_whole | _lists_of_batches(recorded))
+
+
+def _lists_of_batches(steps: Sequence[Step]) -> set[str]:
+    """The choices of markers that a grown cohort has never had, so that only its batches can have."""
+    names = {step.step for step in steps}
+    return {"chr", "extract", "exclude"} - names if APPEND in names else set()
 
 
 def _own_filters(steps: Sequence[Step]) -> list[set[str]]:
