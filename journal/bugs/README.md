@@ -558,3 +558,4 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1420 | [Behind a proxy that repeats requests, a new token is issued and nobody gets it](N1420-a-repeated-request-loses-a-token.md) | a testing model |
 | N1421 | [A submission that the page was refused can still run](N1421-the-pages-refused-submission-runs.md) | a reviewing model |
 | N1422 | [Jobs with a minimum that together fill an S3 of unknown size all wait](N1422-answers-fill-a-store-of-unknown-size.md) | a reviewing model |
+| N1346 | [`verify --batch` refuses a right table if only the batches had `--chr`, or the cohort was filtered between them](N1346-verify-misses-filters-of-a-grown-cohort.md) | a testing model |
