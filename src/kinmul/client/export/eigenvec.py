@@ -51,7 +51,7 @@ class Loadings:
             files=(self.name,),
             steps=self.steps,
         )
-        described = {name: getattr(held, name) for name in ("name", "labels", "files")}
+        described = {name: getattr(held, name) for name in ("name", "labels", "files")} | {"stands_in": True}
         # A projection needs no other sites than those of the loadings, however those were chosen.
         described["steps"] = tuple(step for step in self.steps if step.step not in (ABSENT, VARIANT_SITES))
         panel = View.of(_Panel(unfolded(self.numbers[:, 0])), np.arange(PREDICTORS), **described)

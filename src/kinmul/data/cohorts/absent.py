@@ -9,18 +9,18 @@ out, the sites that remain depend on the person's genotypes, and relatives look 
 from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import replace
+from itertools import compress
 
 import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.data.cohorts import variant_sites
-from kinmul.data.cohorts.alignment import FEW, Alignment, align_markers, could_be_same, either_is_few
+from kinmul.data.cohorts.alignment import FEW, Alignment, alignment_of, could_be_same
 from kinmul.data.cohorts.name_lists import marker_names
 from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.source import Source
 from kinmul.data.cohorts.variant_sites import (
     EVIDENCE,
-    MANY,
     MOST_LOST,
     SMALL_STUDY,
     UNCALLED_BLOCKS,
@@ -136,22 +136,18 @@ def settle_sites(
 
     Also returns their alignment, if it has found that on the way.
     """
-    doubtful = any(
-        side.samples <= MANY or _meaning(side, reading) == "ref" or _has_step(side, VARIANT_SITES)
-        for side in (a, b)
-    )
-    if not (doubtful and a.labels.markers and b.labels.markers):
+    if not (a.labels.markers and b.labels.markers):
         return a, b, None
-    if not (_names_alleles(a) and _names_alleles(b)):
-        _refuse_beside_frame(*((a, b) if _names_alleles(a) else (b, a)), reading)
-        return a, b, None
-    autosomes = recorded_autosomes(a.steps + b.steps)
-    found = align_markers(_markers(a), _markers(b), autosomes=autosomes, of_few=either_is_few(a, b))
+    found = alignment_of(a, b)
     if not found.a_columns:  # aligning refuses that
         return a, b, found
     turned = replace(found, a_columns=found.b_columns, b_columns=found.a_columns)
     sides = (a, b, found), (b, a, turned)
     lacking = [_lacks_sites(*each, reading) for each in sides]
+    if not (_names_alleles(a) and _names_alleles(b)):
+        for each in compress(sides, lacking):
+            _refuse_without_reference(*each)
+        return a, b, found
     if reading.absent == "ref" and not any(lacking):
         lacking = [
             not a_is_fixed and _could_be_meant(*sides[0], reading),
@@ -169,7 +165,7 @@ def _lacks_sites(side: Source, other: Source, found: Alignment, reading: Reading
         return False
     if _is_known_to_lack_sites(side):
         return True
-    if len(found.b_columns) == other.markers or side.samples > MANY:
+    if len(found.b_columns) == other.markers or side.stands_in:
         return False
     # Those who remain are 0/0 wherever only the others had a variant, as if they had been typed.
     has_lost_samples = side.samples < side.steps[0].samples <= FEW
@@ -286,7 +282,7 @@ def _began_with_few_founders(side: Source) -> bool:
     """For a cohort of variant sites: whether others may well have many variants that it lacks."""
     if side.steps[0].samples <= FEW or _has_step(side, VARIANT_SITES):
         return True
-    return side.samples <= MANY and variant_sites.is_cut_off(side, side.count_codes())
+    return not side.stands_in and variant_sites.has_few_founders(side)
 
 
 def _would_be_missed(side: Source, other: Source, absent: list[int]) -> bool:
@@ -297,13 +293,12 @@ def _would_be_missed(side: Source, other: Source, absent: list[int]) -> bool:
     return bool(heterozygous[absent].sum() > MOST_LOST * heterozygous.sum())
 
 
-def _refuse_beside_frame(side: Source, frame: Source, reading: Reading) -> None:
-    if not _is_known_to_lack_sites(side) or _meaning(side, reading) == "missing":
-        return
-    listed = {marker.name for marker in _markers(side)}
-    absent = [at for at, marker in enumerate(_markers(frame)) if marker.name not in listed]
+def _refuse_without_reference(side: Source, other: Source, found: Alignment) -> None:
+    """For a cohort that lacks sites, which cannot be filled in because it or the other is a frame."""
+    absent = np.delete(np.arange(other.markers), found.b_columns).tolist()
     is_small = side.samples <= FEW or _began_with_few_founders(side)
-    if absent and is_small and _would_be_missed(side, frame, absent):
+    if absent and is_small and _would_be_missed(side, other, absent):
+        frame = side if _names_alleles(other) else other
         raise Refused(
             "bad-input",
             f"{side.name} holds only variant sites, and {frame.name} does not say which allele of the others "

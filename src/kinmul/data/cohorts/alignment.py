@@ -65,14 +65,10 @@ def match(
         _refuse_other_count(a, b, "both need the same markers in the same order")
         _refuse_shuffled_numbers(a if a.labels.markers else b)
         return a, b
-    known = counts_first(a.labels.markers, a.steps) or counts_first(b.labels.markers, b.steps)
-    left, right = comparable(a.labels.markers, b.labels.markers, order_is_known=known)
-    if align:
-        _refuse_other_orders(a.labels.markers, b.labels.markers, known)
     if not align:
-        return a, _in_order(a, b, left, right)
-    autosomes = recorded_autosomes(a.steps + b.steps)
-    found = found or align_markers(left, right, autosomes=autosomes, of_few=either_is_few(a, b))
+        return a, _in_order(a, b, *_comparable_markers(a, b))
+    _refuse_other_orders(a.labels.markers, b.labels.markers, _order_is_known(a, b))
+    found = found or alignment_of(a, b)
     _refuse_loss(a, b, found, Reading(allow_marker_loss=allow_marker_loss))
     a, b = (
         a.take(found.a_columns).after("align", b.origin, found.a_report),
@@ -81,7 +77,21 @@ def match(
     return a, replace(b, labels=replace(b.labels, markers=a.labels.markers))
 
 
-def either_is_few(a: Source, b: Source) -> bool:
+def alignment_of(a: Source, b: Source) -> Alignment:
+    """The markers that two cohorts with marker labels share."""
+    autosomes = recorded_autosomes(a.steps + b.steps)
+    return align_markers(*_comparable_markers(a, b), autosomes=autosomes, of_few=_either_is_few(a, b))
+
+
+def _comparable_markers(a: Source, b: Source) -> tuple[list[Marker], list[Marker]]:
+    return comparable(a.labels.markers or [], b.labels.markers or [], order_is_known=_order_is_known(a, b))
+
+
+def _order_is_known(a: Source, b: Source) -> bool:
+    return any(counts_first(side.labels.markers or [], side.steps) for side in (a, b))
+
+
+def _either_is_few(a: Source, b: Source) -> bool:
     """Whether either came from a file of a few samples, whatever was filtered or appended since."""
     return any(side.files and side.steps and side.steps[0].samples <= FEW for side in (a, b))
 

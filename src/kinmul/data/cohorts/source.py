@@ -40,6 +40,7 @@ class Source:
     steps: tuple[Step, ...] = ()  # the same, step by step
     temporary: bool = False  # it holds numbers for a job, and is stored only for as long as that job is
     made_from: str | None = None  # the stored cohort that those describe, and may not outlast
+    stands_in: bool = False  # it has no people, only the counts that allele frequencies predict
     # By chromosome, the positions of markers that the files list and that were not kept.
     left_out: Mapping[str, Sequence[int]] = field(default_factory=dict)
 

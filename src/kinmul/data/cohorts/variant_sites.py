@@ -14,12 +14,13 @@ from numpy.typing import NDArray
 from kinmul.data.cohorts.alignment import FEW, Alignment
 from kinmul.data.cohorts.source import Source
 from kinmul.data.endings import READERS
-from kinmul.data.labels import UNKNOWN_ALLELE, Marker, SourceLabels
+from kinmul.data.labels import UNKNOWN_ALLELE, Marker, SourceLabels, places, recorded_autosomes
 from kinmul.data.packing import MISSING, count_by_sample
 from kinmul.data.panel import Slab
+from kinmul.data.tallies import HETS, SKIPPED
 
 SMALL_STUDY = 100  # samples. A larger VCF of variant sites passes unless what it lacks would move a kinship
-MANY = 500  # samples. More are counted only in a VCF, which takes far longer to decode than to count
+MANY = 500  # samples. More are counted only in a VCF, or if so many of them show that it can matter
 MOST_LOST = 0.01  # of a person's variants, while her 0/0 sites stay. That moves a kinship by about 0.002
 EVIDENCE = 20  # calls or sites, below which a lack of 0/0 may be chance
 PREDICTORS = 2048  # of a panel's samples. So many say well enough how often people are 0/0
@@ -31,10 +32,13 @@ _ERRORS = 0.02  # the largest share of one person's 0/1 calls that a second typi
 _COMMON = 0.35  # the least frequency of a common variant
 _CHANCE = 3  # deviations, by which a count of heterozygous calls may stray
 _SEVERAL = 5  # samples, of whom one nearly always carries a common variant
+_KIN = 0.2  # of the variants that one sample alone has. Whoever carries more of them may descend from her
+_SCARCE = 8  # times fewer sites than a rough prediction are next to none
 _STRAY = 0.05  # 0/0 calls for each 0/1 call. Splitting multi-allelic sites makes a few
 _BLOCKS = frozenset({"<NON_REF>", "<*>", UNKNOWN_ALLELE})  # the ALT of a gVCF's line for a whole region
 
 Counts = NDArray[np.int64]  # (anything, 4): of calls with 0, 1 and 2 copies, and of missing calls
+Flags = NDArray[np.bool_]
 
 
 class Spectrum:
@@ -53,15 +57,15 @@ class Spectrum:
         self._expected += float((counted * (1 - counted / alleles)).sum())
         return self
 
-    def is_cut_off(self) -> bool:
-        """Whether the sites without a carrier are lacking, and are enough to matter."""
-        if self._lacks_sites(1):
+    def is_cut_off(self, margin: float = 10) -> bool:
+        """Whether the sites without a carrier are `margin` times too few, and enough to matter."""
+        if self._lacks_sites(1, margin):
             return True
         # A backcross has no variant in two of its founders' haplotypes, and a family of people has many.
-        _, once, twice = self._by_haplotypes(repeats := self._repeats())
-        return twice > _STRAY * once and self._lacks_sites(repeats)
+        _, once, twice = self._by_haplotypes(repeats := self.repeats())
+        return twice > _STRAY * once and self._lacks_sites(repeats, margin)
 
-    def _lacks_sites(self, repeats: float) -> bool:
+    def _lacks_sites(self, repeats: float, margin: float) -> bool:
         """Sites with one copy imply sites with none: about once² / (2 twice), by Chao's estimator.
 
         By Good and Turing's, an outsider has as large a share of her variants there as these have alone.
@@ -69,9 +73,9 @@ class Spectrum:
         never, once, twice = self._by_haplotypes(repeats)
         expected = min(once, once**2 / (2 * twice + 2))  # the cap is for crosses, which have few homozygotes
         matters = self._any_loss_matters or once * repeats > MOST_LOST * self._heterozygous
-        return matters and expected >= EVIDENCE and 10 * never < expected
+        return matters and expected >= EVIDENCE and margin * never < expected
 
-    def _repeats(self) -> float:
+    def repeats(self) -> float:
         """How often, at least, the samples repeat each of their founders' haplotypes.
 
         With h haplotypes, the samples' own frequencies predict 1/h fewer heterozygous calls than they have.
@@ -116,7 +120,7 @@ def blocks(markers: Sequence[Marker]) -> list[int]:
     return [at for at, marker in enumerate(markers) if marker.counted in _BLOCKS]
 
 
-def samples_without_zeros(counts: Counts, evidence: int = EVIDENCE) -> NDArray[np.bool_]:
+def samples_without_zeros(counts: Counts, evidence: int = EVIDENCE) -> Flags:
     """Which samples have next to no 0/0 calls. `evidence` is how many other calls show that of them all."""
     zeros, others = counts[:, 0], counts[:, 1] + counts[:, 2]
     stray = _STRAY * counts[:, 1]  # and not of 1/1, which most calls are if the common allele is counted
@@ -153,24 +157,91 @@ def is_from_caller(source: Source) -> bool:
     return any(name.endswith(FROM_CALLERS) for name in source.files)
 
 
-def is_cut_off(side: Source, by_marker: Counts) -> bool:
-    """What `Survey` finds in files, for a cohort that was stored without its findings."""
-    return Spectrum(side.samples, from_caller=is_from_caller(side)).add(by_marker).is_cut_off()
+def has_few_founders(side: Source) -> bool:
+    """Whether an outsider has enough variants that none of these samples has for their loss to matter."""
+    if side.samples > MANY and not has_few_founders(_some(side, range(max(MANY, side.samples // 4)))):
+        return False  # more samples only add founders
+    counts = side.count_codes()
+    return _spectrum(side, counts[copies(counts) > 0]).is_cut_off()
+
+
+def _spectrum(side: Source, by_marker: Counts) -> Spectrum:
+    return Spectrum(side.samples, from_caller=is_from_caller(side)).add(by_marker)
 
 
 def lacks_sites(side: Source, other: Source, found: Alignment) -> bool:
     """Whether the samples lack the sites at which they are all 0/0. `found` aligns them with the other."""
+    if side.samples > MANY and not has_few_founders(side):
+        return False
     own = side.count_codes()
-    if samples_without_zeros(own.sum(axis=0, keepdims=True))[0] or is_cut_off(side, own):
+    if samples_without_zeros(own.sum(axis=0, keepdims=True))[0] or _spectrum(side, own).is_cut_off():
         return True
     if side.samples > FEW:
-        return False
+        return _lacks_outsiders_variants(side, other, found, own)
+    if any(found.swapped) and _lacks_uniform_sites(side, other, own):
+        return True
     if _names_lone_alleles(side) and _names_lone_alleles(other):  # then no site is shared where all are alike
         return False
     own, theirs = own[found.a_columns], predictors(other).count_codes()[found.b_columns]
     # Either cohort may be the one that counts ALT, since PLINK 1 counts the rarer allele.
     views = (own, _counting_other(theirs, found.swapped)), (_counting_other(own, found.swapped), theirs)
     return any(_lacks_shared_sites(*view, side.samples, other.samples) for view in views)
+
+
+def _lacks_outsiders_variants(side: Source, other: Source, found: Alignment, own: Counts) -> bool:
+    """Whether it lists next to none of the variants that only the other cohort's people have.
+
+    An outsider has about as many variants that no founder of these samples has as variants that one has.
+    Whoever is among them, or descends from them, has none of the first kind, even if they were typed.
+    """
+    repeats, own = _spectrum(side, own).repeats(), own[found.a_columns]
+    unseen, single = (copies(own) == 0) & (own[:, 0] > 0), _in_one_haplotype(own, repeats)
+    theirs = _counting_other(predictors(other).count_codes()[found.b_columns], found.swapped)
+    if _SCARCE * copies(theirs[unseen]).sum() >= copies(theirs[single]).sum():
+        return False
+    any_loss_matters = is_from_caller(side) and side.samples <= SMALL_STUDY
+    if not (any_loss_matters or theirs[single, 1].sum() > MOST_LOST * theirs[:, 1].sum()):
+        return False
+    if other.stands_in:  # then outsiders show in frequencies twice as high as one founder's copy gives
+        return _beyond_errors(copies(theirs) / other.samples > 2 * repeats / side.samples, single) >= EVIDENCE
+    other = predictors(other)
+    worst_off = _heterozygous_at(other, np.delete(np.arange(other.markers), found.b_columns)).argmax()
+    hers = _counting_other(_some(other, [int(worst_off)]).count_codes()[found.b_columns], found.swapped)
+    of_strangers = _apart_from_kin(side.take(found.a_columns), single, single & (copies(hers) > 0))
+    expected = max(of_strangers, 2 * _beyond_errors(hers[:, 2] > 0, single))
+    return bool(expected >= EVIDENCE and _SCARCE * np.count_nonzero(copies(hers[unseen])) < expected)
+
+
+def _apart_from_kin(side: Source, rare: Flags, hers: Flags) -> int:
+    """How many of one person's share of the cohort's rare variants none of her relatives in it has."""
+    each, shared = (_heterozygous_at(side, np.flatnonzero(sites)) for sites in (rare, hers))
+    kin = np.flatnonzero(shared > _KIN * each).tolist()
+    return _beyond_errors(copies(_some(side, kin).count_codes()) == 0, hers) if kin else int(hers.sum())
+
+
+def _heterozygous_at(side: Source, columns: NDArray[np.int64]) -> NDArray[np.int64]:
+    """For each sample, how many of its calls in these columns are 0/1."""
+    weights = np.full((1, side.markers), SKIPPED)
+    weights[0, columns] = 0
+    return side.tally(weights)[0, :, HETS]
+
+
+def _lacks_uniform_sites(side: Source, other: Source, own: Counts) -> bool:
+    """For a few people's file that counts the rarer allele, as PLINK 1's does, so that 1/1 looks like 0/0.
+
+    The lack shows best at the sites that the other cohort does not list, which are seldom 1/1.
+    """
+    if (own[:, 2] > own[:, 0]).any():
+        return False
+    autosomes = recorded_autosomes(side.steps + other.steps)
+    ours, theirs = places(side.labels.markers or (), other.labels.markers or (), autosomes=autosomes)
+    listed = set(theirs)
+    parts = own, own[[place not in listed for place in ours]]
+    if side.samples > 1:
+        return any(_spectrum(side, each).is_cut_off(margin=3) for each in parts)
+    # At any allele frequency, a person is homozygous at least as often as not.
+    totals = (each.sum(axis=0) for each in parts)
+    return any(ones - 1.2 * zeros > _CHANCE * math.sqrt(ones + zeros) for zeros, ones, _, _ in totals)
 
 
 def _names_lone_alleles(source: Source) -> bool:
@@ -191,8 +262,9 @@ def _lacks_shared_sites(own: Counts, theirs: Counts, samples: int, others: int) 
     own, theirs = own[carried], theirs[carried]
     without_carrier = int((copies(own) == 0).sum())
     if samples > others or others == 1:
-        unexplained = _unexplained(own, theirs)
-        return 2 * unexplained >= EVIDENCE and 8 * without_carrier < unexplained
+        # Without such 1/1 calls, their people may be among these, or be children of these.
+        unexplained = _beyond_errors(theirs[:, 2] > 0, _in_one_haplotype(own))
+        return 2 * unexplained >= EVIDENCE and _SCARCE * without_carrier < unexplained
     expected = _all_zeros(theirs, samples)
     return expected >= EVIDENCE and 4 * without_carrier < expected
 
@@ -231,23 +303,26 @@ def share_of_zeros(counts: Counts) -> NDArray[np.float64]:
 
 def predictors(source: Source) -> Source:
     """Enough of its samples to show its allele frequencies."""
-    if source.samples <= PREDICTORS:
-        return source
-    return replace(source, labels=SourceLabels()).take_samples(range(PREDICTORS))
+    return source if source.samples <= PREDICTORS else _some(source, range(PREDICTORS))
+
+
+def _some(source: Source, rows: Sequence[int]) -> Source:
+    return replace(source, labels=SourceLabels()).take_samples(rows)
 
 
 def copies(counts: Counts) -> NDArray[np.int64]:
     return counts[:, 1] + 2 * counts[:, 2]
 
 
-def _unexplained(own: Counts, theirs: Counts) -> int:
-    """At how many sites they have a 1/1 call, and these samples one copy in all.
+def _in_one_haplotype(counts: Counts, repeats: float = 1) -> Flags:
+    """The variants of which the samples' founders have one copy in all."""
+    return np.asarray((counts[:, 2] == 0) & (counts[:, 1] > 0) & (counts[:, 1] < 1.5 * repeats))
 
-    It is 0 if errors could explain so few. Then their people may be among these, or be children of these.
-    """
-    single = copies(own) == 1
-    count = int((single & (theirs[:, 2] > 0)).sum())
-    return count if count > _ERRORS * single.sum() else 0
+
+def _beyond_errors(odd: Flags, among: Flags) -> int:
+    """How many of some sites are odd, or 0 if errors of typing could explain so few."""
+    count = int((odd & among).sum())
+    return count if count > _ERRORS * among.sum() else 0
 
 
 def _all_zeros(counts: Counts, samples: int) -> float:
