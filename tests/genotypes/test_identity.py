@@ -261,6 +261,15 @@ def test_a_line_of_a_report_may_have_a_space_in_its_id(tmp_path):
     assert found(tmp_path, line, open_source(path).labels) == ([1], 0)
 
 
+@pytest.mark.parametrize("name", ["P7 saliva", "#7"])
+def test_a_line_of_a_report_means_its_own_sample_and_no_namesake_in_another_cohort(tmp_path, name):
+    data = replace(study(3, 150), samples=["a", name, "b"])
+    kinmul.qc(path := write(data, tmp_path / "york.vcf")).save(tmp_path / "york")
+    line = (tmp_path / "york.het").read_text().splitlines()[2]
+    assert found(tmp_path, line, open_source(path).labels) == ([1], 0)
+    assert found(tmp_path, line, SourceLabels(["P7", "7", "saliva"])) == ([], 1)
+
+
 def test_prefer_finds_the_people_of_an_appended_vcf(tmp_path):
     step = {"step": "append", "value": "b.vcf", "samples": 2, "markers": 9, "counts": {}}
     pairs = SimpleNamespace(

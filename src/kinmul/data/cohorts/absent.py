@@ -19,6 +19,7 @@ from kinmul.data.cohorts.alignment import FEW, Alignment, alignment_of, could_be
 from kinmul.data.cohorts.name_lists import marker_names
 from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.source import Source
+from kinmul.data.cohorts.spellings import respelt
 from kinmul.data.cohorts.variant_sites import (
     EVIDENCE,
     MOST_LOST,
@@ -216,11 +217,17 @@ def _with_absent_sites(side: Source, other: Source, found: Alignment, reading: R
         if not (_began_with_few_founders(side) and _would_be_missed(side, other, absent)):
             return side
         raise _grown_from_few(side)
+    absent = _without_respelt(side, other, absent, len(found.a_columns))
+    removed, never_seen = variant_sites.causes_of_absence(side, counts, other, found, absent)
+    if removed and never_seen <= MOST_LOST and side.samples > FEW:  # as good as typed
+        return side
     if _has_step(side, UNCALLED_BLOCKS) or counts[variant_sites.blocks(_markers(side)), MISSING].any():
         raise _uncalled_blocks(side)
     _refuse_unknown_reference(side, other, found)
     _refuse_lost_variants(side, other, lost, len(found.a_columns))
     _refuse_part_of_genome(side, other, found.b_columns, absent, reading)
+    if 2 * removed > MOST_LOST and not reading.allow_marker_loss:  # a false 0/0 does more harm than a loss
+        raise _sites_were_removed(side, other, removed)
     markers = [*_markers(side), *map(_markers(other).__getitem__, absent)]
     wider = side.take([*range(side.markers), *[ZEROS] * len(absent)])
     wider = replace(wider, labels=replace(side.labels, markers=markers))
@@ -260,6 +267,21 @@ def _absent_markers(
     ]
     absent = [at for at in unlisted if their_places[at] not in left_out]
     return absent, len(unlisted) - len(absent)
+
+
+def _without_respelt(side: Source, other: Source, absent: list[int], shared: int) -> list[int]:
+    """Leaves out the columns whose variants `side` has in another spelling. Refuses if they are many."""
+    ours, theirs = _markers(side), _markers(other)
+    own_places, their_places = places(ours, theirs, autosomes=recorded_autosomes(side.steps + other.steps))
+    found = respelt(zip(own_places, ours, strict=True), [(their_places[at], theirs[at]) for at in absent])
+    if sum(found) > MOST_LOST * shared:
+        raise Refused(
+            "bad-input",
+            f"{side.name} spells {sum(found):,} variants of {other.name} otherwise, such as "
+            f"{theirs[absent[found.index(True)]]}, and --absent ref would take them for 0/0; split and trim "
+            "the alleles of both (`bcftools norm --atomize -f GENOME`)",
+        )
+    return [at for at, is_respelt in zip(absent, found, strict=True) if not is_respelt]
 
 
 def _has_batches_of_unknown_sites(side: Source) -> bool:
@@ -364,6 +386,15 @@ def _grown_from_few(cohort: Source) -> Refused:
         f"{cohort.name} has only the variant sites of its first few samples, and no calls of later ones "
         "elsewhere, so relatives would be missed; merge everybody's files (`bcftools merge`) and use that "
         "with --absent ref, or pass --absent missing to keep to those sites",
+    )
+
+
+def _sites_were_removed(side: Source, other: Source, share: float) -> Refused:
+    return Refused(
+        "bad-input",
+        f"{side.name} lacks sites where {other.name} has 1/1 calls, as if a filter had removed {share:.1%} "
+        f"of them, and --absent ref would take those for 0/0; --extract the sites that {side.name} lists or "
+        "that passed the filter, or pass --allow-marker-loss if none was removed",
     )
 
 

@@ -32,6 +32,7 @@ FEW = 20  # samples. What a file of so few says of a marker depends much on each
 _ODD_RECORDS = 10  # fewer of a kind do not show that PLINK 1 wrote the file, and move no kinship
 _COMPLEMENT = {"A": "T", "C": "G", "G": "C", "T": "A", UNKNOWN_ALLELE: UNKNOWN_ALLELE}
 _MOST_IN_OTHER_ORDER = 0.25  # of the markers that a frame shares with a file
+_MOST_OF_FEW = 0.002  # the same for a few samples. It is about 1% of one person's variants
 _MOST_AT_ONE_POSITION = 32  # more have no real position, and comparing them all would take quadratic time
 
 
@@ -69,6 +70,7 @@ def match(
         return a, _in_order(a, b, *_comparable_markers(a, b))
     _refuse_other_orders(a.labels.markers, b.labels.markers, _order_is_known(a, b))
     found = found or alignment_of(a, b)
+    _refuse_order_by_calls(a, b, found)
     _refuse_loss(a, b, found, Reading(allow_marker_loss=allow_marker_loss))
     a, b = (
         a.take(found.a_columns).after("align", b.origin, found.a_report),
@@ -293,6 +295,20 @@ def _refuse_other_orders(a: list[Marker], b: list[Marker], order_is_known: bool)
             "bad-input",
             f"the array lists the file's counted allele first at {first:,} markers and second at {second:,}, "
             "so nothing shows which it counts; call the counted allele's labels COUNTED, and the other's ALT",
+        )
+
+
+def _refuse_order_by_calls(a: Source, b: Source, found: Alignment) -> None:
+    """Beside a frame, swapped markers are dropped. PLINK 1 swaps just those at which a few people are 1/1."""
+    dropped = found.a_report.get("dropped_other_alleles", 0)
+    has_frame = not all(side.labels.markers and side.labels.markers[0].counted for side in (a, b))
+    is_few = any((side.steps[0] if side.steps else side).samples <= FEW for side in (a, b))
+    if has_frame and is_few and dropped >= max(_ODD_RECORDS, _MOST_OF_FEW * len(found.a_columns)):
+        raise Refused(
+            "bad-input",
+            f"{a.name} and {b.name} count different alleles at {dropped:,} markers, and for so few samples "
+            "the rest may be no fair choice; give both as files, or make them count the same alleles "
+            "(`plink --keep-allele-order`)",
         )
 
 

@@ -222,15 +222,15 @@ def _read(path: Path) -> NameList:
     lines, texts, sids, heading = [], [], [], list[str]()
     for number, (_, text) in enumerate(read_text(path)):
         fields = split(text)
+        by_tabs = text.strip().split("\t") if "\t" in text.strip() else fields
         if not number and re.match(r"IID\s+#?FID\b", text, re.IGNORECASE):
             raise bad_file(path, "has its IID before its FID; exchange the two columns")
         if fields[0] in ("#FID", "#IID") or (not number and fields[0] in ("FID", "IID") and fields[1:]):
             heading = [fields[0].removeprefix("#"), *fields[1:]]
-        elif not fields[0].startswith("#"):
+        elif not fields[0].startswith("#") or _is_of_het(by_tabs, 1):  # a VCF's ID may begin with #
             # Without families, the second column is not an ID.
-            is_of_het = _is_of_het(text.strip().split("\t") if "\t" in text else fields, 1)
-            columns = 1 if heading[:1] == ["IID"] or is_of_het else None
-            lines.append(fields[:columns])
+            columns = 1 if heading[:1] == ["IID"] or _is_of_het(by_tabs, 1) else None
+            lines.append([by_tabs[0].strip()] if columns else fields)
             texts.append("\t".join(text.split("\t")[:columns]))
             if "SID" in heading[1:3]:
                 sids.append(dict(zip(heading, fields, strict=False)).get("SID", ""))

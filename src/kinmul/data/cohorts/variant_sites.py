@@ -269,6 +269,26 @@ def _lacks_shared_sites(own: Counts, theirs: Counts, samples: int, others: int) 
     return expected >= EVIDENCE and 4 * without_carrier < expected
 
 
+def causes_of_absence(
+    side: Source, own: Counts, other: Source, found: Alignment, absent: list[int]
+) -> tuple[float, float]:
+    """The shares of the other cohort's variants that a filter took from the file, and that it never had.
+
+    People are 1/1 less often for the variants that none of its founders has than for those that one has.
+    So any further 1/1 calls in the `absent` columns are a filter's doing.
+    """
+    if side.samples < _SEVERAL:
+        return 0, 1
+    theirs = predictors(other).count_codes()
+    lacking, shared = theirs[absent], theirs[found.b_columns]
+    single = shared[_in_one_haplotype(own[found.a_columns], _spectrum(side, own).repeats())]
+    sites = [np.count_nonzero(each[:, 2]) for each in (lacking, single)]
+    is_clear = sites[0] - sites[1] > _CHANCE * math.sqrt(sum(sites))
+    totals = np.maximum(lacking.sum(axis=0) + shared.sum(axis=0), 1)
+    excess = max(0, lacking[:, 2].sum() - single[:, 2].sum()) if is_clear else 0
+    return float(excess / totals[2]), float(single[:, 1].sum() / totals[1])
+
+
 def lacks_common_sites(samples: int, shared: Counts, absent: Counts) -> bool:
     """Whether several people lack another cohort's common variants about as often as its rare ones.
 

@@ -1,0 +1,164 @@
+"""Files of variant sites that do not show it by themselves, and sites that are absent for other reasons."""
+
+from dataclasses import replace
+
+import numpy as np
+import pandas as pd
+import pytest
+
+from kinmul import Refused
+from kinmul.analyses.steps.standardised import folded
+from kinmul.client.export.eigenvec import Loadings
+from kinmul.data.cohorts.reading import Reading
+from kinmul.data.cohorts.sources import open_source
+from tests.genotypes.opening import open_inputs
+from tests.genotypes.storing import Stored
+from tests.genotypes.test_joint_files import (
+    FREQUENCIES,
+    SITES,
+    assert_whole,
+    people,
+    with_rejected_candidates,
+)
+from tests.genotypes.writers import as_plink_1, codes, variant_sites, write
+
+
+def frame_of(data, levels=5):
+    names = ["SNP", "CHR", "POS", "COUNTED", "ALT"][:levels]
+    columns = pd.MultiIndex.from_tuples([marker[:levels] for marker in data.markers], names=names)
+    return pd.DataFrame(data.calls, data.samples, columns)
+
+
+@pytest.mark.parametrize(("count", "founders"), [(24, 2), (40, 4), (40, 8), (21, None), (600, 4)])
+@pytest.mark.parametrize("others", [1, 50])
+def test_a_larger_file_with_rejected_candidates_is_refused_or_filled(tmp_path, count, founders, others):
+    data, joint, panel = with_rejected_candidates(tmp_path, count, founders, others)
+    for inputs in (joint, panel), [Stored(open_source(each)) for each in (panel, joint)]:
+        with pytest.raises(Refused, match="only variant sites"):
+            open_inputs(*inputs, align=True)
+    assert_whole(open_inputs(joint, panel, align=True, absent="ref")[0], data)
+    with pytest.raises(Refused, match="variant sites of its first few samples"):
+        Stored(open_source(joint)).append(open_source(panel), align=True)
+
+
+@pytest.mark.parametrize(("count", "founders"), [(24, 2), (60, 12), (30, 30)])
+@pytest.mark.parametrize("rows", [[0], range(10), [-1]], ids=["a member", "ten members", "a child"])
+def test_a_typed_cohort_passes_beside_the_genomes_of_its_own_people(tmp_path, count, founders, rows):
+    data = people(count + 1, founders)
+    array = data.take(slice(count), FREQUENCIES > 0.03)
+    paths = write(array, tmp_path / "array.vcf"), write(data.take(list(rows)), tmp_path / "genomes.vcf")
+    for absent in None, "ref":
+        assert open_inputs(*paths, align=True, absent=absent)[0].markers == len(array.markers)
+
+
+def test_loadings_show_a_family_with_rejected_candidates_and_pass_their_own_people(tmp_path):
+    def loadings_of(data):
+        return Loadings(
+            "x", np.column_stack([folded(data.calls.mean(axis=0) / 2), np.ones(SITES, "f4")]), data.markers
+        )
+
+    family, joint, _ = with_rejected_candidates(tmp_path, 24, 2, 1)
+    panel = people(200, seed=2)
+    panel.calls[:, ::5] = 0
+    with pytest.raises(Refused, match="only variant sites"):
+        loadings_of(panel).match(open_source(joint), Reading(align=True))
+    array = open_source(write(family.take(columns=FREQUENCIES > 0.03), tmp_path / "array.vcf"))
+    assert loadings_of(family).match(array, Reading(align=True))[1].markers == array.markers
+
+
+@pytest.mark.parametrize("suffix", [".bed", ".pgen"])
+def test_plinks_file_of_a_large_family_is_judged_as_its_vcf_is(tmp_path, suffix):
+    data, panel = people(2100, 4), write(people(600, seed=2), tmp_path / "panel.bed")
+    joint = write(variant_sites(data), tmp_path / f"joint{suffix}")
+    with pytest.raises(Refused, match="only variant sites"):
+        open_inputs(joint, panel, align=True)
+    assert_whole(open_inputs(joint, panel, align=True, absent="ref")[0], data)
+    typed = write(data.take(columns=slice(4000)), tmp_path / f"typed{suffix}")
+    assert open_inputs(typed, panel, align=True)[0].markers == 4000
+
+
+@pytest.mark.parametrize("count", [1, 2, 3])
+@pytest.mark.parametrize("others", [1, 50])
+def test_variant_sites_show_although_both_files_count_the_rarer_allele(tmp_path, count, others):
+    def bed(data, name):
+        return write(as_plink_1(data, from_ped=False)[0], tmp_path / f"{name}.bed")
+
+    few, panel = people(count), bed(people(others, seed=2), "panel")
+    with pytest.raises(Refused, match="only variant sites"):
+        open_inputs(bed(variant_sites(few), "few"), panel, align=True)
+    assert open_inputs(bed(few.take(columns=slice(4000)), "typed"), panel, align=True)[0].markers == 4000
+
+
+@pytest.mark.parametrize("count", [1, 3, 12])
+@pytest.mark.parametrize("levels", [1, 5])
+def test_a_frame_of_variant_sites_is_refused(tmp_path, count, levels):
+    few, panel = people(count), people(50, seed=2)
+    frame = frame_of(variant_sites(few), levels)
+    for other in write(panel, tmp_path / "panel.bed"), frame_of(panel, levels):
+        with pytest.raises(Refused, match="only variant sites"):
+            open_inputs(frame, other, align=True)
+        assert open_inputs(frame, other, align=True, absent="missing")[0].markers == frame.shape[1]
+        assert (
+            open_inputs(frame_of(few.take(columns=slice(4000)), levels), other, align=True)[0].markers == 4000
+        )
+
+
+@pytest.mark.parametrize("count", [1, 3])
+@pytest.mark.parametrize("from_ped", [True, False])
+def test_a_frame_from_plink_1_does_not_lose_just_its_homozygous_variants(tmp_path, count, from_ped):
+    few, panel = as_plink_1(people(count), from_ped=from_ped)[0], people(50, seed=2)
+    files = write(few, tmp_path / "few.bed"), write(panel, tmp_path / "panel.vcf")
+    for inputs in (frame_of(few), files[1]), (files[0], frame_of(panel)), (frame_of(few), frame_of(panel)):
+        with pytest.raises(Refused, match="count different alleles"):
+            open_inputs(*inputs, align=True)
+
+
+@pytest.mark.parametrize("count", [12, 30, 40])
+def test_sites_that_a_panels_quality_control_removed_do_not_become_reference(tmp_path, count):
+    her, passed = people(1, seed=2), np.random.default_rng(7).random(SITES) > 0.08
+    panel = variant_sites(people(count).take(columns=passed))
+    paths = write(panel, tmp_path / "panel.vcf"), write(variant_sites(her), tmp_path / "her.vcf")
+    with pytest.raises(Refused, match=r"as if a filter had removed [5-9]\.\d%"):
+        open_inputs(*paths, align=True, absent="ref")
+    found = open_inputs(*paths, align=True, absent="ref", extract=[marker.name for marker in panel.markers])
+    assert np.array_equal(codes(found[0]), panel.calls)
+    assert np.array_equal(codes(found[1]), her.calls[:, [marker.position - 100 for marker in panel.markers]])
+
+
+def test_a_filtered_panel_that_lacks_few_rare_variants_is_compared_at_its_own_sites(tmp_path):
+    passed = (np.random.default_rng(7).random(SITES) > 0.08) & (FREQUENCIES > 0.008)
+    panel = variant_sites(people(100).take(columns=passed))
+    paths = (
+        write(panel, tmp_path / "panel.vcf"),
+        write(variant_sites(people(1, seed=2)), tmp_path / "her.vcf"),
+    )
+    assert np.array_equal(codes(open_inputs(*paths, align=True, absent="ref")[0]), panel.calls)
+
+
+def _joined(first, second):
+    return first._replace(counted=first.counted + second.counted, other=first.other + second.other)
+
+
+def _untrimmed(first, _):
+    return first._replace(counted=first.counted + "T", other=first.other + "T")
+
+
+def _beside_a_deletion(first, _):
+    return first._replace(counted=first.counted + "N", other=first.other + "NN")
+
+
+@pytest.mark.parametrize("spelling", [_joined, _untrimmed, _beside_a_deletion])
+def test_a_variant_in_another_spelling_does_not_become_reference(tmp_path, spelling):
+    def with_respelt(columns):
+        markers = [
+            spelling(m, her.markers[at + 1]) if at in columns else m for at, m in enumerate(her.markers)
+        ]
+        path = write(variant_sites(replace(her, markers=markers)), tmp_path / "her.vcf")
+        return open_inputs(panel, path, align=True, absent="ref")[1]
+
+    her, panel = people(1), write(people(50, seed=2), tmp_path / "panel.vcf")
+    carried = np.flatnonzero(her.calls[0]).tolist()
+    with pytest.raises(Refused, match=r"spells \d\d variants"):
+        with_respelt(carried[:50])
+    lost = [carried[0], *[carried[0] + 1] * (spelling is _joined)]
+    assert np.array_equal(codes(with_respelt(carried[:1])), np.delete(her.calls, lost, axis=1))
