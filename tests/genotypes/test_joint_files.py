@@ -120,3 +120,14 @@ def test_two_people_from_plink_1_may_have_been_typed_on_different_arrays(tmp_pat
         (people(1).calls.astype(int) - people(1, seed=2).calls)[0, :5000] ** 2
     ).sum()
     assert a.shape == (1, 5000)
+
+
+def test_a_panels_split_sites_go_whatever_the_calls_of_a_person_from_plink_1(tmp_path):
+    data = people(30)
+    seconds = [marker._replace(name=".", counted="C") for marker in data.markers[::5]]
+    panel = replace(
+        data, calls=np.pad(data.calls, ((0, 0), (0, len(seconds)))), markers=data.markers + seconds
+    )
+    her = write(as_plink_1(data.take([0]))[0], tmp_path / "her.bed")
+    found = open_inputs(write(panel, tmp_path / "panel.bed"), her, align=True)[1]
+    assert np.array_equal(codes(found), np.delete(data.calls[:1], slice(None, None, 5), axis=1))

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
 import numpy as np
+import pandas as pd
 import pytest
 
 import kinmul
@@ -299,3 +300,12 @@ def test_a_run_that_is_overtaken_by_its_twin_gets_the_same_version(client, monke
 @pytest.mark.parametrize("seed", range(2))
 def test_readers_quota_and_store_follow_the_model_whatever_arrives_late(cluster, seed):
     Users(cluster, seed).play(100)
+
+
+def test_a_frame_that_counts_the_other_allele_is_not_appended_to_a_frame(client):
+    data = study(100, 2000)
+    frame = pd.DataFrame(data.calls, data.samples, [marker.name for marker in data.markers])
+    first = client.upload(frame[:60])
+    with pytest.raises(kinmul.Refused, match="count opposite alleles"):
+        client.append(first, 2 - frame[60:])
+    assert client.append(first, frame[60:]).shape == (100, 2000)

@@ -89,6 +89,11 @@ class SourceLabels:
         return self.families[row] if self.families else NO_FAMILY
 
     @property
+    def names_counted_alleles(self) -> bool:
+        """A file's markers do, and a frame's do not."""
+        return bool(self.markers and self.markers[0].counted)
+
+    @property
     def may_lack_families(self) -> bool:
         return self.zero_is_unknown or not self.families
 

@@ -34,7 +34,8 @@ def append(
     """Returns the new version. If another batch is appended meanwhile, this one is sent again after it."""
     cohort = service.call(models.CohortInfo, "GET", path_of("cohorts", reference))
     labels = labels_of(source)
-    if not (cohort.has_marker_labels and has_markers(cohort, labels)):
+    # A frame may have the cohort's labels, and yet count other alleles.
+    if not (source.labels.names_counted_alleles and has_markers(cohort, labels)):
         source = fit(open_stored(service, cohort, "pairwise", omit_ids=True), source, reading)
         labels = labels_of(source)
     if cohort.has_marker_labels != bool(source.labels.markers):

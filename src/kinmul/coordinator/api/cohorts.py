@@ -14,7 +14,7 @@ from fastapi import APIRouter, Request, Response
 from fastapi.responses import StreamingResponse
 
 from kinmul.coordinator import ids
-from kinmul.coordinator.api import completion, views
+from kinmul.coordinator.api import completion, earlier_clients, views
 from kinmul.coordinator.cohorts import growing, joining, labels
 from kinmul.coordinator.cohorts.confirming import requests_for, stored_digests
 from kinmul.coordinator.service import Caller, Reference, Served, Service, not_found
@@ -172,6 +172,7 @@ async def complete_upload(
     asked = await service.offload.run(
         user.name, len(body), completion.read, body, *shape, user.name, seam_rows
     )
+    earlier_clients.refuse_unsound_cohort(request, upload, asked.steps)
     if asked.shared:
         refuse_sharing(upload.borrowed_from)
     if upload.choice and (asked.name or asked.shared):

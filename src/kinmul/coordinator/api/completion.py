@@ -29,6 +29,7 @@ class CheckedCompletion:
     ids: str | None = None  # the digest of sample IDs that were sent in blocks
     choice: bytes = b""
     markers_of: str | None = None  # the cohort that has its marker labels, if they were not sent
+    steps: tuple[str, ...] = ()  # the names of those in its labels
 
 
 # These mirror `models.Completion`. Pydantic parses a whole document before it validates any of it, so 120 MB
@@ -99,6 +100,7 @@ def read(body: bytes, samples: int, markers: int, user: str = "", seam_rows: int
         asked.ids,
         choice=asked.choice.encode(),
         markers_of=asked.markers_of,
+        steps=tuple(step.step for step in asked.labels.steps),
     )
 
 

@@ -13,6 +13,7 @@ from isal import isal_zlib
 
 from kinmul.config import MIB
 from kinmul.coordinator import ids
+from kinmul.coordinator.api.earlier_clients import uses_their_library
 from kinmul.coordinator.maintenance import examine
 from kinmul.coordinator.results import bundling, manifests
 from kinmul.coordinator.service import Caller, Reference, Served, Service, not_found
@@ -154,8 +155,8 @@ def _refuse_client_that_miscounts(request: Request, job_id: str, table: TableRec
 
     They do not send their version, and are known by their library and their query.
     """
-    plan, agent = table.plan, request.headers.get("user-agent", "")
-    is_earlier = request.url.query == "compact=true" and agent.startswith("python-httpx/")
+    plan = table.plan
+    is_earlier = request.url.query == "compact=true" and uses_their_library(request)
     leaves_out = plan.rounding and (plan.rounding.markers or plan.markers) != plan.markers
     if is_earlier and leaves_out and plan.reducer.minimum is None and not plan.a.missing:
         raise Refused(

@@ -50,7 +50,7 @@ def settle_calls(source: Source, reading: Reading) -> Source:
     if merged and not lacking.all():
         lacking |= _merged_with_rejected_sites(source, counts, reading)
     gaps = lacking & (counts[:, MISSING] > 0) & merged
-    if not _names_alleles(source) and (gaps.any() or lacking.all()):
+    if not source.labels.names_counted_alleles and (gaps.any() or lacking.all()):
         raise Refused(
             "bad-input",
             f"--absent ref needs to know the reference allele, and {source.name} does not name it; fill in "
@@ -76,7 +76,7 @@ def settle_calls(source: Source, reading: Reading) -> Source:
 
 def _needs_counting(source: Source, reading: Reading) -> bool:
     """A pass over all samples costs as much as reading them, so it is made only where it can matter."""
-    if not _names_alleles(source):
+    if not source.labels.names_counted_alleles:
         return reading.absent == "ref"
     may_pass = reading.missing != "refuse" or reading.absent or reading.drops_missing_calls
     if may_pass or is_from_caller(source):
@@ -110,7 +110,12 @@ def _merged_with_rejected_sites(source: Source, counts: Counts, reading: Reading
 
 def refuse_stored_gaps(source: Source, missing_calls: int, reading: Reading) -> None:
     """Refuses a merged file that was stored unasked, over HTTP or by an earlier version."""
-    if reading.absent == "missing" or _recorded(source) or source.samples == 1 or not _names_alleles(source):
+    if (
+        reading.absent == "missing"
+        or _recorded(source)
+        or source.samples == 1
+        or not source.labels.names_counted_alleles
+    ):
         return
     gaps_were_dropped = is_from_caller(source) and any(
         "dropped_often_missing" in step.counts for step in source.steps
@@ -145,7 +150,7 @@ def settle_sites(
     turned = replace(found, a_columns=found.b_columns, b_columns=found.a_columns)
     sides = (a, b, found), (b, a, turned)
     lacking = [_lacks_sites(*each, reading) for each in sides]
-    if not (_names_alleles(a) and _names_alleles(b)):
+    if not (a.labels.names_counted_alleles and b.labels.names_counted_alleles):
         for each in compress(sides, lacking):
             _refuse_without_reference(*each)
         return a, b, found
@@ -320,7 +325,7 @@ def _refuse_without_reference(side: Source, other: Source, found: Alignment) -> 
     absent = np.delete(np.arange(other.markers), found.b_columns).tolist()
     is_small = side.samples <= FEW or _began_with_few_founders(side)
     if absent and is_small and _would_be_missed(side, other, absent):
-        frame = side if _names_alleles(other) else other
+        frame = side if other.labels.names_counted_alleles else other
         raise Refused(
             "bad-input",
             f"{side.name} holds only variant sites, and {frame.name} does not say which allele of the others "
@@ -434,7 +439,3 @@ def _has_step(source: Source, name: str) -> bool:
 
 def _markers(source: Source) -> list[Marker]:
     return source.labels.markers or []
-
-
-def _names_alleles(source: Source) -> bool:
-    return bool(source.labels.markers and source.labels.markers[0].counted)

@@ -137,11 +137,11 @@ def align_markers(
     for left, right in at.values():
         for i, j, how in _pair_off(left, right, dropped, same_set):
             partners[i], relations[i] = j, how
-    if of_few and sum(_is_doubtful_indel(*place) for place in at.values()) >= _ODD_RECORDS:
-        indels = [i for i in np.flatnonzero(partners >= 0).tolist() if _is_indel(a[i])]
-        partners[indels] = -1
+    if of_few:
+        unfair = _matched_by_genotype(a, np.flatnonzero(partners >= 0).tolist(), list(at.values()))
+        partners[unfair] = -1
         for report in dropped:
-            report += Counter(dropped_ambiguous=len(indels))
+            report += Counter(dropped_ambiguous=len(unfair))
     shared = np.flatnonzero(partners >= 0)
     corrected = Counter(relations[shared].tolist())
     del corrected["same"]
@@ -165,6 +165,18 @@ def _has_one_allele(a: dict[int, Marker], b: dict[int, Marker]) -> bool:
         return False
     (x,), (y,) = a.values(), b.values()
     return x.counted == y.counted == "0" and x.position > 0 and x.other == y.other in ("A", "C", "G", "T")
+
+
+def _matched_by_genotype(
+    a: Sequence[Marker], matched: list[int], unsettled: list[tuple[dict[int, Marker], dict[int, Marker]]]
+) -> list[int]:
+    """Those of A's matched columns that are of a kind which PLINK 1's file loses for homozygous people."""
+    loses_indels = sum(_is_doubtful_indel(*place) for place in unsettled) >= _ODD_RECORDS
+    # A lone reference allele fits every line of a multi-allelic site that has been split.
+    split = [(left, right) for left, right in unsettled if len(left) + len(right) > 2]
+    lone = sum(any(UNKNOWN_ALLELE in x.alleles for side in place for x in side.values()) for place in split)
+    at_split = {i for left, _ in split for i in left} if lone >= _ODD_RECORDS else set()
+    return [i for i in matched if i in at_split or (loses_indels and _is_indel(a[i]))]
 
 
 def _is_doubtful_indel(a: dict[int, Marker], b: dict[int, Marker]) -> bool:
@@ -301,7 +313,7 @@ def _refuse_other_orders(a: list[Marker], b: list[Marker], order_is_known: bool)
 def _refuse_order_by_calls(a: Source, b: Source, found: Alignment) -> None:
     """Beside a frame, swapped markers are dropped. PLINK 1 swaps just those at which a few people are 1/1."""
     dropped = found.a_report.get("dropped_other_alleles", 0)
-    has_frame = not all(side.labels.markers and side.labels.markers[0].counted for side in (a, b))
+    has_frame = not all(side.labels.names_counted_alleles for side in (a, b))
     is_few = any((side.steps[0] if side.steps else side).samples <= FEW for side in (a, b))
     if has_frame and is_few and dropped >= max(_ODD_RECORDS, _MOST_OF_FEW * len(found.a_columns)):
         raise Refused(
@@ -337,7 +349,7 @@ def _refuse_loss(a: Source, b: Source, found: Alignment, reading: Reading) -> No
     Markers that were dropped as unusable count as lost too, so that two losses cannot each stay under half.
     """
     remedy = "check that both are on the same genome build"
-    if not all(side.labels.markers and side.labels.markers[0].counted for side in (a, b)):
+    if not all(side.labels.names_counted_alleles for side in (a, b)):
         remedy += ", and that they give their markers the same names, since one has no alleles to go by"
     elif all(UNKNOWN_ALLELE in marker.alleles for side in (a, b) for marker in side.labels.markers or ()):
         raise Refused(
