@@ -81,8 +81,23 @@ Here is the mean change in a great-grandchild's kinship of 0.0625 over five draw
 
 A typed family that was filtered by its own allele frequencies is refused too. Its markers depend on its genotypes in the same way.
 
+## Outsiders
+
+Rejected candidates hide a joint file's kind from its own counts (N1014). What remains is that it has a carrier at every shared site at which the other cohort has a variant.
+A typed file does too, if the others are among its people or descend from them. Files of 21 to 600 samples and 2 to 100 founders were tried beside strangers, half-strangers, members and children,
+with BOLT-LMM's people and with simulated genomes, in three draws each.
+
+| option | verdict |
+| --- | --- |
+| predict the sites without a carrier from the other cohort's frequencies | wrong: it refused typed founders beside 200 of their children, in nearly every draw |
+| one person's variants that a single sample has | too weak: in large families no variant is single, and it missed a loss of 7% |
+| her variants in a single founder's haplotype that none of her kin in the file carry, or for which she is 1/1 | chosen |
+
+It found every file that lost 4% of the person's variants or more, and most of those that lost 1% to 3%. It refused no typed file beside strangers, members or a child of two founders.
+It does refuse a typed sibship beside the offspring of its siblings with each other.
+
 ## What is not found
 
-- A `.bed` or `.pgen` of over 500 samples is not judged, since counting it would slow the main job.
-- A joint file of over 20 samples that keeps many rejected candidates as 0/0 is not refused. Both are open as N1014.
-- So does a file of variant sites if neither it nor the other cohort says which allele is the reference.
+- A loss that leaves fewer than 20 telling sites, as in a file of a few thousand markers.
+- Among rejected candidates, a loss of up to 3% in a file of many small families. That moves a kinship by up to 0.005.
+- PLINK 1's file of variant sites beside a typed one from PLINK 1, if the markers have no rare alleles. That was so only in simulations with flat frequencies.
