@@ -157,7 +157,7 @@ def test_a_variant_in_another_spelling_does_not_become_reference(tmp_path, spell
         return open_inputs(panel, path, align=True, absent="ref")[1]
 
     her, panel = people(1), write(people(50, seed=2), tmp_path / "panel.vcf")
-    carried = np.flatnonzero(her.calls[0]).tolist()
+    carried = np.flatnonzero((her.calls[0, :-1] > 0) & (her.calls[0, 1:] == 0)).tolist()
     with pytest.raises(Refused, match=r"spells \d\d variants"):
         with_respelt(carried[:50])
     lost = [carried[0], *[carried[0] + 1] * (spelling is _joined)]
