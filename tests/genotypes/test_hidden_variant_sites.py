@@ -158,7 +158,25 @@ def test_a_variant_in_another_spelling_does_not_become_reference(tmp_path, spell
 
     her, panel = people(1), write(people(50, seed=2), tmp_path / "panel.vcf")
     carried = np.flatnonzero((her.calls[0, :-1] > 0) & (her.calls[0, 1:] == 0)).tolist()
-    with pytest.raises(Refused, match=r"spells \d\d variants"):
+    with pytest.raises(Refused, match=r"spells (50|100) variants"):
         with_respelt(carried[:50])
     lost = [carried[0], *[carried[0] + 1] * (spelling is _joined)]
     assert np.array_equal(codes(with_respelt(carried[:1])), np.delete(her.calls, lost, axis=1))
+
+
+@pytest.mark.parametrize(("sizes", "typed"), [((3, 3, 3), 0), ((3,), 100), ((2, 1, 24), 0)])
+def test_families_whose_joint_files_were_merged_are_refused_or_filled(tmp_path, sizes, typed):
+    families = [people(size, 2, seed).calls for seed, size in enumerate(sizes, 3)]
+    whole = np.vstack([*families, people(typed).calls])
+
+    def merged(listed):
+        calls = np.vstack([*(np.where(listed(each), each, 3) for each in families), people(typed).calls])
+        return write(replace(people(len(calls)), calls=calls).take(columns=sites), tmp_path / "merged.vcf")
+
+    sites, random = whole.any(axis=0) | bool(typed), np.random.default_rng(7)
+    path = merged(lambda calls: calls.any(axis=0))
+    with pytest.raises(Refused, match="only variant sites"):
+        open_inputs(path, missing="pairwise")
+    assert np.array_equal(codes(open_inputs(path, absent="ref")[0]), whole[:, sites])
+    of_arrays = merged(lambda _: random.random(SITES) < 0.7)
+    assert not open_inputs(of_arrays, missing="pairwise")[0].report

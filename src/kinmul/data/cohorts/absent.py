@@ -14,7 +14,7 @@ from itertools import compress
 import numpy as np
 from numpy.typing import NDArray
 
-from kinmul.data.cohorts import variant_sites
+from kinmul.data.cohorts import merged_groups, variant_sites
 from kinmul.data.cohorts.alignment import FEW, Alignment, alignment_of, could_be_same
 from kinmul.data.cohorts.name_lists import marker_names
 from kinmul.data.cohorts.reading import Reading
@@ -49,6 +49,7 @@ def settle_calls(source: Source, reading: Reading) -> Source:
     lacking = samples_without_zeros(counts, 1 if reading.absent else EVIDENCE)
     if merged and not lacking.all():
         lacking |= _merged_with_rejected_sites(source, counts, reading)
+        lacking |= merged_groups.with_gaps_for_zeros(source, counts)
     gaps = lacking & (counts[:, MISSING] > 0) & merged
     if not source.labels.names_counted_alleles and (gaps.any() or lacking.all()):
         raise Refused(
