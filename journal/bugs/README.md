@@ -19,7 +19,6 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1201 | [After a power cut, a replicated ledger, or a store of four or more nodes, waits for every node](N1201-a-larger-store-waits-for-every-node.md) | a reviewing model |
 | N1202 | [Whoever takes over a worker can read and delete the whole store, and run code on the other workers](N1202-a-worker-holds-the-stores-key.md) | a reviewing model |
 | R30 | [An earlier client is not refused, and keeps its wrong answers](R30-an-old-client-keeps-its-wrong-answers.md) | a testing model |
-| N1014 | [`--align` can give too low kinships for a joint VCF of over 20 samples that keeps rejected sites as 0/0, or for its `.bed`](N1014-variant-sites-that-go-unseen.md) | a reviewing model |
 | R33 | [With TLS, a 16 x 16 job can take minutes if all its spares are frozen and many workers share a core](R33-a-wide-code-under-tls.md) | the suite |
 | N1345 | [PC-Relate distorts the kinships of people who have markers that nearly all of their ancestry's training samples lack](N1345-markers-that-an-ancestry-lacks.md) | simulation |
 | N1380 | [After a power cut, two nodes of the replicated ledger wait for the third, or for an empty one in its place](N1380-two-ledger-nodes-wait-for-the-third.md) | a testing model |
@@ -28,6 +27,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
+| N1014 | [`--align` gives too low kinships for a joint VCF of over 20 samples that keeps rejected sites as 0/0, or for its `.bed`](N1014-variant-sites-that-go-unseen.md) | a reviewing model |
 | N1134 | [If the disks of nearly all machines hang at once, a job can stand still for two minutes](N1134-most-disks-hang.md) | a reviewing model |
 | N1168 | [A ledger that goes back to a very recent snapshot can lose audit entries of reads unnoticed](N1168-the-last-reads-can-leave-the-audit-log.md) | a reviewing model |
 | N1170 | [Witnesses with empty disks outvote those that remember](N1170-emptied-witnesses-outvote-the-others.md) | a testing model |
@@ -559,3 +559,12 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1421 | [A submission that the page was refused can still run](N1421-the-pages-refused-submission-runs.md) | a reviewing model |
 | N1422 | [Jobs with a minimum that together fill an S3 of unknown size all wait](N1422-answers-fill-a-store-of-unknown-size.md) | a reviewing model |
 | N1346 | [`verify --batch` refuses a right table if only the batches had `--chr`, or the cohort was filtered between them](N1346-verify-misses-filters-of-a-grown-cohort.md) | a testing model |
+| N1300 | [Files of variant sites pass `--align` if both count the rarer allele, or if one is a frame](N1300-variant-sites-without-a-reference-allele.md) | a testing model |
+| N1301 | [`--absent ref` invents 0/0 calls at the sites that a panel's quality control removed](N1301-absent-ref-fills-a-filtered-panel.md) | a testing model |
+| N1302 | [`--absent ref` makes a person 0/0 at variants that her file spells otherwise](N1302-absent-ref-overwrites-mnps.md) | a testing model |
+| N1303 | [`align=True` drops the swapped markers of one person's frame, and strangers become relatives](N1303-a-frames-swapped-markers-are-dropped.md) | a testing model |
+| N1304 | [The manual's recipe for contaminated samples removes a namesake, or nobody](N1304-a-reports-line-removes-a-namesake.md) | a testing model |
+| N1305 | [A frame that counts the other allele is appended to a cohort that came from a frame](N1305-an-append-skips-the-test-of-alleles.md) | a testing model |
+| N1306 | [At a panel's split multi-allelic sites, a person from PLINK 1 is kept only if she is heterozygous](N1306-split-sites-keep-only-heterozygotes.md) | a testing model |
+| N1307 | [An earlier client is not refused where it aligns, lists or appends wrongly](N1307-an-earlier-client-stores-wrong-cohorts.md) | a testing model |
+| N1308 | [A merge of families' joint VCFs passes for a whole file, and `--absent ref` is ignored for a trio in a panel](N1308-merged-families-pass-for-whole.md) | a testing model |
