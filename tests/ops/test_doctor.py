@@ -1,7 +1,10 @@
 """The doctor's checks of this machine."""
 
 import shutil
+import threading
+from http.server import BaseHTTPRequestHandler, HTTPServer
 
+from kinmul.config import Node
 from kinmul.ops import doctor
 from kinmul.ops.configure import fresh, with_settings
 
@@ -28,3 +31,16 @@ def test_every_workers_tiles_need_room_too(tmp_path):
     assert "worker.tile_bytes" not in " ".join(doctor._machine(config, tmp_path))
     (tmp_path / "worker-001" / "tiles").mkdir(parents=True)
     assert "worker.tile_bytes" in " ".join(doctor._machine(config, tmp_path))
+
+
+def test_another_program_at_a_coordinators_port_is_named_and_has_no_clock():
+    class Stranger(BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}")
+
+    with HTTPServer(("127.0.0.1", 0), Stranger) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        config = fresh([Node(name="c", role="coordinator", host="127.0.0.1", port=server.server_port)])
+        [problem] = [*doctor._coordinators(config), *doctor._clocks(config)]
+        server.shutdown()
+    assert problem.startswith("c does not serve")

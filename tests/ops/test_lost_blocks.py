@@ -97,6 +97,13 @@ def test_a_whole_file_is_missed(server, how):
     assert str(file) in server.damage.read_text()
 
 
+def test_a_single_ledger_misses_an_emptied_table_and_its_index_before_it_serves(server):
+    for file in files_of(server):
+        (server.data / file).write_bytes(b"")
+    damage.examine_stopped(server)
+    assert not server.has_data
+
+
 def test_files_that_are_dropped_just_after_they_were_listed_are_not_missed(server):
     with connected(server) as connection:
         said = until("the list", lambda: files.ask(server.config, server.node))

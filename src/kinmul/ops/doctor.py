@@ -254,7 +254,7 @@ def _clocks(config: Config) -> Iterator[str]:
         for node, http, url in asked:
             try:
                 theirs = email.utils.parsedate_to_datetime(http.get(url).headers["date"])
-            except httpx.HTTPError:
+            except (httpx.HTTPError, KeyError, ValueError):
                 continue  # another check names it
             if abs(skew := theirs.timestamp() - time.time()) > CLOCK_SKEW_S:
                 yield f"{node.name}'s clock is {skew:+.0f} s from this machine's; run NTP on every machine"

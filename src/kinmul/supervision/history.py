@@ -35,7 +35,7 @@ def record(config: Config, node: Node, directory: Path) -> None:
 def last_count(config: Config, node: Node, directory: Path) -> int:
     """What `record_count` was last given, or 0."""
     marker = held_data(config, node, directory)
-    found = marker and re.search(r"^count (\d+)$", marker.read_text(), re.MULTILINE)
+    found = marker and re.search(r"^count (\d+)$", marker.read_text(errors="replace"), re.MULTILINE)
     return int(found[1]) if found else 0
 
 

@@ -49,3 +49,11 @@ def test_a_standby_that_has_lost_a_block_never_leads_with_it(ledgers: Ledgers, m
     for node in ledgers.roles():
         assert ledgers.ask(f"SELECT sum(n) FROM {table}", node) == [500_500]
     assert not ledgers.lost()
+
+
+def test_a_standby_starts_although_its_note_of_a_clean_stop_is_junk(ledgers: Ledgers) -> None:
+    *_, standby = ledgers.roles()
+    ledgers.kill(standby)
+    (ledgers.folder(standby) / "data" / "kinmul.stopped").write_bytes(b"\xff" * 16)
+    ledgers.revive()
+    assert ledgers.ask("SELECT 1", standby) == [1]

@@ -54,7 +54,9 @@ def examine_stopped(server: Server) -> None:
     """Like `examine`, but also runs a single ledger's PostgreSQL in private, to learn which tables it has."""
     if not examine(server) and server.has_data:
         with contextlib.suppress(NodeFailed, OSError):  # it says why when it is started to serve
-            if _note_tables(server, json.loads(server.ask_privately(files.TABLES))):
+            tables = json.loads(server.ask_privately(files.TABLES))
+            _mark_lost(server, blanks.absent_files(server, tables))
+            if _note_tables(server, tables):
                 examine(server)
 
 
@@ -93,13 +95,17 @@ def _mark(server: Server, damage: str) -> None:
     write_private(server.damage, damage)
 
 
+def _mark_lost(server: Server, lost: set[str]) -> None:
+    if lost:
+        _mark(server, f"the ledger's file {server.data / min(lost)} is missing or empty")
+
+
 def _ask_postgres(server: Server) -> files.Files | None:
     """A bad checksum gives errors and no wrong answer, so a single ledger goes on with one."""
     if said := files.ask(server.config, server.node):
         if said.checksum_failures and server.has_data and connect.is_replicated(server.config):
             _mark(server, f"a block in {server.data} has failed its checksum")
-        if lost := _lost_files(server, said):
-            _mark(server, f"the ledger's file {server.data / min(lost)} is missing or empty")
+        _mark_lost(server, _lost_files(server, said))
         _note_tables(server, said.tables)
     return said
 

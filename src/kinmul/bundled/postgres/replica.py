@@ -118,7 +118,7 @@ class Replica:
     def _run_patroni(self) -> None:
         children = self._children
         history.record(self._server.config, self._server.node, self._server.directory)
-        if self._stopped.exists() and self._stopped.read_text() == self._lease.previous_run:
+        if self._stopped.exists() and self._stopped.read_text(errors="replace") == self._lease.previous_run:
             log.info("this disk is as the last run left it, so it counts at once")
             self._stopped.unlink()
             self._suspect.unlink(missing_ok=True)
