@@ -160,7 +160,9 @@ def has_started(node: Node) -> bool:
 
 def test_workers_that_are_stopped_archive_their_tiles_first(tmp_path):
     """Also if kinmul has been upgraded under them (R31)."""
-    installed = shutil.copytree(Path(kinmul.__file__).parent, tmp_path / "kinmul")
+    installed = shutil.copytree(
+        Path(kinmul.__file__).parent, tmp_path / "kinmul", ignore=shutil.ignore_patterns("*.pyc.*")
+    )
     with running(workers=3) as cluster:
         cohorts = upload(cluster)
         [coordinator] = cluster.role("coordinator")

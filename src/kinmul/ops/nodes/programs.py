@@ -4,6 +4,7 @@ import contextlib
 import gc
 import hashlib
 import itertools
+import logging
 import os
 import socket
 import sys
@@ -66,7 +67,8 @@ def driver(setup: Setup) -> None:
 def last_tiles(setup: Setup) -> None:
     from kinmul.ops.nodes.last_tiles import archive
 
-    logs.configure(setup.node.name, "node")
+    logging.basicConfig(format="%(message)s")  # the supervisor logs it
+    logging.getLogger("kinmul").setLevel(logging.INFO)
     stalled_s = _STALLED_UNDER_UP_S if setup.node in setup.config.nodes else _STALLED_S
     uvloop.run(archive(setup.config, tile_folders(setup), until=setup.until, stalled_s=stalled_s))
 

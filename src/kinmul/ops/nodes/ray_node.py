@@ -3,9 +3,11 @@
 import contextlib
 import itertools
 import logging
+import os
 import shutil
 import signal
 import socket
+import subprocess
 import sys
 from collections.abc import Iterator
 from pathlib import Path
@@ -28,6 +30,7 @@ log = logging.getLogger(__name__)
 START_S = 300  # generous, since hundreds of processes may be starting on this machine
 SETUP_VARIABLE = "KINMUL_NODE_SETUP"  # names the file from which a node's processes read their configuration
 PRIVATE = Path("run")  # in the node's folder
+_PROGRAMS = sys.executable, "-Pm", "kinmul.ops.nodes.programs"
 _BLAS = dict.fromkeys(("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS"), "1")
 
 
@@ -100,10 +103,19 @@ def supervising() -> Iterator[Children]:
 
 def start_program(children: Children, program: str, setup: Setup) -> Child:
     """One of `kinmul.ops.nodes.programs`."""
-    argv = [sys.executable, "-Pm", "kinmul.ops.nodes.programs", program]
+    argv = [*_PROGRAMS, program]
     grace_s = 10 + (leaving_s(setup.config) if program == "driver" else 0)
     name = setup.driver_name if program == "driver" else program
     return children.start(name, argv, env=_environment(name, setup), grace_s=grace_s)
+
+
+def run_program(program: str, setup: Setup) -> str:
+    """Returns what it has said. Nothing is written, so the disk may be full."""
+    env, given = os.environ | _BLAS | {SETUP_VARIABLE: "/dev/stdin"}, msgspec.json.encode(setup)
+    done = subprocess.run(
+        [*_PROGRAMS, program], input=given, env=env, stderr=subprocess.PIPE, start_new_session=True
+    )
+    return done.stderr.decode(errors="replace").strip()
 
 
 def leaving_s(config: Config) -> float:
@@ -122,8 +134,9 @@ def start_ray(children: Children, argv: list[str], setup: Setup) -> Child:
 
 def _environment(program: str, setup: Setup) -> dict[str, str]:
     (file := PRIVATE / f"{program}.json").write_bytes(msgspec.json.encode(setup))
-    uses_ray = program in ("ray", setup.driver_name)
-    for_ray = stock.environment(setup.config, setup.node, PRIVATE) if uses_ray else {}
+    for_ray = (
+        {} if program in ("coordinator", "gateway") else stock.environment(setup.config, setup.node, PRIVATE)
+    )
     malloc = KEEP_FREED_MEMORY if program == "gateway" else {}
     return {**_BLAS, **malloc, **for_ray, SETUP_VARIABLE: str(file.absolute()), "KINMUL_TOKEN": ""}
 

@@ -123,9 +123,7 @@ class _Supervisor:
         """In a process of its own, since kinmul may have been upgraded under this one."""
         if tile_folders(self._setup):
             signal.signal(signal.SIGTERM, signal.SIG_IGN)  # which it inherits; Slurm may signal it too
-            child = ray_node.start_program(self._children, "last_tiles", replace(self._setup, until=until))
-            if child.process.wait():
-                log.error("The tiles stay on this node's disk, since %s", child.last_words())
+            log.info("%s", ray_node.run_program("last_tiles", replace(self._setup, until=until)))
 
     def _stay_joined(self) -> None:
         while True:
