@@ -568,3 +568,4 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1306 | [At a panel's split multi-allelic sites, a person from PLINK 1 is kept only if she is heterozygous](N1306-split-sites-keep-only-heterozygotes.md) | a testing model |
 | N1307 | [An earlier client is not refused where it aligns, lists or appends wrongly](N1307-an-earlier-client-stores-wrong-cohorts.md) | a testing model |
 | N1308 | [A merge of families' joint VCFs passes for a whole file, and `--absent ref` is ignored for a trio in a panel](N1308-merged-families-pass-for-whole.md) | a testing model |
+| N1501 | [Junk in one note stops a ledger's replica, and a stranger's answer crashes `doctor`](N1501-junk-ends-a-replica-and-the-doctor.md) | a testing model |
