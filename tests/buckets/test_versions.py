@@ -49,3 +49,9 @@ async def test_no_erasure_is_confirmed_once_versioning_has_been_switched_on():
         answers["GET"] = 200, {}, STATUS.format("Enabled")
         with pytest.raises(Refused, match="versioning"):
             await versions.refuse(config, "erase")
+
+
+async def test_no_erasure_is_confirmed_while_the_bucket_is_too_busy_to_say(monkeypatch):
+    monkeypatch.setattr("kinmul.store.connection.PROBE_S", 0.5)
+    with serving(lambda _: (503, {}, "")) as s3, pytest.raises(Unavailable):
+        await versions.refuse(config_for(s3.url), "erase")

@@ -1,13 +1,12 @@
 """Finds out whether an operator's bucket keeps versions, in which case deleting an object erases nothing."""
 
-import contextlib
 import re
 from collections.abc import Sequence
 
 import httpx
 
 from kinmul.config import Config
-from kinmul.errors import Refused, Unavailable
+from kinmul.errors import Refused
 from kinmul.net.policy import TryAgain
 from kinmul.store import connection
 from kinmul.store.keys import PROBES
@@ -36,10 +35,9 @@ async def problem(config: Config, endpoints: Sequence[str]) -> str:
 
 
 async def refuse(config: Config, what: str) -> None:
-    """Refuses to do `what` on a bucket with versions. A silent store is left for the caller to meet."""
-    with contextlib.suppress(Unavailable):
-        if found := await problem(config, config.store_urls):
-            raise Refused("bad-input", f"cannot {what}: {found}")
+    """Refuses to do `what` on a bucket with versions. Raises `Unavailable` if it does not answer."""
+    if found := await problem(config, config.store_urls):
+        raise Refused("bad-input", f"cannot {what}: {found}")
 
 
 async def _keeps_versions(bucket: connection.Endpoint) -> bool | None:

@@ -182,7 +182,8 @@ async def restore(
     # A claim is for good, and the remedy for a database that refuses the rows is another database.
     await asyncio.to_thread(dump.require_loadable, config, rows, manifest.migrations)
     store, report = Store(config), TransferReport(name, len(manifest.objects) + len(manifest.lost))
-    await versions.refuse(config, "restore")
+    with contextlib.suppress(Unavailable):  # a silent store is met next, and every erasure asks again
+        await versions.refuse(config, "restore")
     await _claim_unused_bucket(config, store, ledger)
     history = list(dict.fromkeys([*manifest.history, name]))
     await claims.note_restore(store, history[0])  # every ledger that shares IDs with it knows the first
@@ -247,8 +248,8 @@ async def _claim_unused_bucket(config: Config, store: Store, ledger: str) -> Non
     raise Refused(
         "bad-input",
         f"another ledger has used the bucket '{config.bucket}', and a deletion that it began could still "
-        "remove what is restored. Nothing was restored. Give the new cluster a new bucket, or its store "
-        "nodes new folders, and restore again",
+        "remove what is restored. Nothing was restored. Start a fresh cluster, with a new ledger and a new "
+        "bucket or new store folders, and restore again",
     )
 
 
