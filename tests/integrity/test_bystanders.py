@@ -253,4 +253,5 @@ async def test_a_frozen_worker_is_not_called_while_enough_others_answer():
     at = Mock(bystanders=["w0", "w1", "w2"], former_bystanders=[], bystanders_are_new=False)
     at.issued, at.has_leapt_over = 1, bool
     assert await pool_witness_of(workers, caller=caller).tell(at, insist=True)
-    assert {call.args[0].name for call in caller.exchange.await_args_list} == {"w0", "w1"}
+    calls = sorted((call.args[0].name, call.args[2]) for call in caller.exchange.await_args_list)
+    assert calls == [("w0", 0), ("w0", 1), ("w1", 0), ("w1", 1)]
