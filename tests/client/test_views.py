@@ -8,9 +8,11 @@ import pytest
 
 import kinmul
 from kinmul.data import chunks, packing
+from kinmul.ledger.connect import short_connection
 from kinmul.protocol import choices, numbers
 from kinmul.store import keys
 from tests.api.caller import Caller, in_store
+from tests.client.support import overwrite
 from tests.cluster import running, wait_until
 from tests.genotypes.writers import study, write
 from tests.matrices import product
@@ -105,6 +107,22 @@ def test_the_views_of_a_view_that_is_named_outlive_its_parent_too(cluster, clien
     assert np.array_equal(client.submit(view, client.upload(calls[:2])).result(), product(calls, calls[:2]))
     middle.delete()
     assert not {parent.id, middle.id, between.id, view.id} & {each.id for each in client.cohorts()}
+
+
+def test_the_same_filter_makes_a_new_view_once_the_former_is_known_to_be_damaged(cluster, client, path):
+    def is_known():
+        with short_connection(cluster.config) as ledger:
+            return ledger.execute("SELECT damage FROM cohorts WHERE id = %s", [rotten.id]).fetchone()[0]
+
+    rotten = (parent := client.upload(path)).filter(**CHOSEN)
+    assert parent.filter(**CHOSEN).id == rotten.id
+    for key in objects(cluster, rotten):
+        overwrite(cluster, key, b"rotten")
+    wait_until(is_known, "the scrub to find it")
+    view = parent.filter(**CHOSEN)
+    assert rotten.id != view.id == parent.filter(**CHOSEN).id
+    assert np.array_equal(client.submit(view, client.upload(CALLS[:2])).result(), product(CALLS, CALLS[:2]))
+    parent.delete()
 
 
 def test_views_fit_where_a_copy_is_refused(client):

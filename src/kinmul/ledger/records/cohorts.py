@@ -123,6 +123,8 @@ _NEW_ID = "'c-' || left(encode(sha256(uuid_send(gen_random_uuid())), 'hex'), 20)
 _HAS_LOST_BASE = (
     "(base IS NOT NULL AND NOT EXISTS (SELECT FROM cohorts b WHERE b.id = cohorts.base OFFSET 0))"
 )
+# Such a cohort gives up its key, so that the same filter makes a sound one.
+_IS_DERIVED_AND_DAMAGED = f"parent IS NOT NULL AND base IS NULL AND NOT starts_with(damage, '{OUT_OF_REACH}')"
 # The call may then be a late copy of one that was refused, or began a deleted cohort. That must take no room.
 _KEY_IS_SPENT = "EXISTS (SELECT FROM idempotency_keys WHERE key = spent_key(%(user)s, %(key)s))"
 _BEGIN = f"""
@@ -130,7 +132,8 @@ _BEGIN = f"""
 {RESERVING}
 UPDATE cohorts SET state = CASE state WHEN 'staging' THEN 'deleted' ELSE state END, key = NULL
 WHERE user_name = %(user)s AND key = %(key)s AND CASE state
-    WHEN 'staging' THEN {_HAS_LOST_BASE} WHEN 'ready' THEN false ELSE has_heir(id, lineage) IS NOT true END;
+    WHEN 'staging' THEN {_HAS_LOST_BASE} WHEN 'ready' THEN {_IS_DERIVED_AND_DAMAGED}
+    ELSE has_heir(id, lineage) IS NOT true END;
 UPDATE cohorts SET touched_at = now() WHERE user_name = %(user)s AND key = %(key)s AND state = 'staging';
 WITH made AS (
     INSERT INTO cohorts (id, user_name, key, samples, markers, size_bytes, parent, borrowed_from,
