@@ -570,3 +570,4 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1308 | [A merge of families' joint VCFs passes for a whole file, and `--absent ref` is ignored for a trio in a panel](N1308-merged-families-pass-for-whole.md) | a testing model |
 | N1501 | [Junk in one note stops a ledger's replica, and a stranger's answer crashes `doctor`](N1501-junk-ends-a-replica-and-the-doctor.md) | a testing model |
 | N1464 | [An erasure is confirmed on a bucket with versions while that throttles](N1464-an-erasure-passes-while-s3-throttles.md) | a testing model |
+| N1385 | [A filter of a sound cohort keeps giving the view that has rotted](N1385-a-filter-finds-its-rotten-view-again.md) | a testing model |
