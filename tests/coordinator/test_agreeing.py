@@ -1,6 +1,7 @@
 """Whose word the coordinator takes for a stored cohort's counts and derived chunks."""
 
 import asyncio
+import contextlib
 import itertools
 from types import SimpleNamespace
 
@@ -12,7 +13,7 @@ from kinmul.client.transport.service import SILENCE_S
 from kinmul.coordinator.cohorts import deriving
 from kinmul.coordinator.results.selecting import Selector
 from kinmul.engine.client import CALL_S
-from kinmul.errors import Unavailable
+from kinmul.errors import Corrupt, Refused, Unavailable
 from kinmul.net.policy import Policy, TryAgain
 from kinmul.planning.plan import CohortFacts
 from kinmul.planning.topology import Topology
@@ -186,3 +187,22 @@ async def test_without_live_workers_the_reason_is_given_long_before_a_client_han
 
     with pytest.raises(Unavailable, match=r"^too few workers are live"):
         await Policy("coordinator", min_delay_s=1).call(["url"], ask, timeout_s=1)
+
+
+@pytest.mark.parametrize("is_lost", [True, False])
+async def test_a_chunk_that_two_machines_cannot_read_is_refused_only_if_the_store_confirms_that(is_lost):
+    workers, asked = Workers(a=b"good", b=b"good", c=b"good"), []
+
+    async def call(*given):
+        if not asked:
+            raise Corrupt("the store has lost a part of cohort c")
+        return await workers.call(*given)
+
+    async def refuse_if_lost(failure):
+        asked.append(failure)
+        if is_lost:
+            raise Refused("bad-input", failure)
+
+    deriver = deriving.Deriver(workers, SimpleNamespace(call=call), workers, refuse_if_lost)
+    with pytest.raises(Refused, match="lost a part") if is_lost else contextlib.nullcontext():
+        assert await deriver.derive("user", [REQUEST]) == ["good"]

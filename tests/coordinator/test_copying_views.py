@@ -49,7 +49,7 @@ async def test_a_store_that_has_gone_back_leaves_it_a_view(monkeypatch):
     digests, service = ["a" * 64, "b" * 64], AsyncMock()
     facts = {"digest": "d", "samples": 5000, "markers": 4, "max_square_norm": 16}
     view = CohortFacts(id="v", view=ViewOf(CohortFacts(id="p", **facts), "c"), **facts)
-    service.store.get_chunk.return_value = chunks.Chunk(chunks.write_index(5000, 4, digests), b"")
+    views.bucket.read_chunk.return_value = chunks.Chunk(chunks.write_index(5000, 4, digests), b"")
     service.runner.deriver.derive.return_value = digests
     service.store.keys.return_value = listed = [keys.cohort_chunk("v", digests[1])]
     with pytest.raises(Unavailable, match="lacks chunks"):

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from kinmul.data import chunks
 from kinmul.data.packing import pack
-from kinmul.errors import Unavailable
+from kinmul.errors import Corrupt, Unavailable
 from kinmul.planning.memory import MemoryBudget
 from kinmul.protocol.steps import Ask, Crew, Fetch, Lead, MakeSketch, Slice
 from kinmul.protocol.tasks import Address
@@ -128,6 +128,19 @@ async def test_a_helper_and_neighbour_that_misreads_gets_nobody_else_accused(wor
     monkeypatch.setattr(asking, "LEAST_PATIENCE_S", 1e6)
     workers.drills["w1"].name = "misread"
     assert (await workers.lead(absent=("w4", "w6"))).accused == ("w1",)  # so no spare passes it
+
+
+@pytest.mark.parametrize("unmade", ["sketching.part", "shares.make"])
+async def test_a_leader_gives_up_on_a_cohort_that_it_cannot_read_itself(workers, monkeypatch, unmade):
+    """Where only the shares fail, the sketch was made while a cache still had the chunk."""
+
+    async def lost(*_):
+        raise Corrupt("the store has lost a part of the cohort")
+
+    for name in {unmade, "shares.make"}:
+        monkeypatch.setattr(f"kinmul.worker.steps.{name}", lost)
+    with pytest.raises(Corrupt, match="lost a part"):
+        await asyncio.wait_for(workers.lead(), 120)
 
 
 async def test_a_call_must_be_signed_itself_and_its_answer_must_be_whole():

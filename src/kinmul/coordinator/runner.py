@@ -74,7 +74,9 @@ class Runner:
         stores = len(config.nodes_of("store")) / len(config.nodes_of("coordinator"))
         self.confirmer = Confirmer(self._pool, engine, store, stores, ledger.members)
         self.selector = Selector(self._pool, engine)
-        self.deriver = Deriver(self._pool, engine, ledger.members)
+        self.deriver = Deriver(
+            self._pool, engine, ledger.members, partial(bucket.refuse_if_lost, ledger, store)
+        )
         self.archiver = Archiver(config, ledger, store, self._pool, engine, gateway, self.wake, name)
         self.readers = Readers(config)
         self.deputies = Deputies(config, Offer(ledger, self._confirm_loss, self.report))

@@ -5,7 +5,7 @@ import re
 import time
 
 from kinmul.data.chunks import Chunk
-from kinmul.errors import Corrupt, KinmulError, Unavailable
+from kinmul.errors import Corrupt, KinmulError, Refused, Unavailable
 from kinmul.integrity import claims, marks
 from kinmul.ledger import Ledger
 from kinmul.ledger.schema import Identity
@@ -13,6 +13,7 @@ from kinmul.store.client import GivenUp, Store
 
 PERMIT_S = 5.0  # less than it takes to start a new ledger and store, and restore into them
 _MISSED_INPUT = re.compile(r"the store does not hold (cohorts/[\w-]+/[0-9a-f]{64})")  # as `Missing` says it
+_INPUT = re.compile(r"cohorts/([^/ ]+)/[0-9a-f]{64}")
 _DAMAGED_INPUT = re.compile(r"the store has lost a part of cohort ([\w-]+)")  # as workers say it
 
 
@@ -58,6 +59,18 @@ async def confirm_loss(ledger: Ledger, store: Store, failure: str) -> None:
         if await store.has(missed[1]):
             raise NotLost(f"workers did not find {missed[1]}, which the store holds; restart them")
         await require_own(ledger, store)
+
+
+async def refuse_if_lost(ledger: Ledger, store: Store, failure: str) -> None:
+    """For a request whose input workers could not read. It returns unless the store proves that lost."""
+    if named := _INPUT.search(failure):
+        try:
+            await read_chunk(ledger, store, named[0])
+        except (GivenUp, Unavailable, Refused):
+            return
+        except Corrupt:
+            await ledger.scrubbing.suspect(named[1])
+            raise Refused("bad-input", failure) from None
 
 
 class Permit:

@@ -28,6 +28,7 @@ from kinmul.scheduling.health import Ailment
 from kinmul.scheduling.verdicts import Verdicts
 
 T = TypeVar("T")
+LossCheck = Callable[[str], Awaitable[None]]
 
 CANDIDATES = 16  # workers that may be asked for one answer. If all turn out to be down, others are chosen
 MOST_ANSWERS = 32  # to one question. A pool that needs more has more than one faulty machine
@@ -49,6 +50,7 @@ class Call(Generic[T]):
     timeout_s: float
     wait_s: float = 0  # for a worker that may be asked, if there is none
     hold_s: float = 0  # that the worker may take, beyond what any call may
+    refuse_if_lost: LossCheck | None = None  # it hears of an input that two machines could not read
 
 
 @dataclass(frozen=True)
@@ -143,7 +145,7 @@ class Jury:
     async def _ask(self, call: Call[T], workers: list[Member]) -> tuple[Member, T]:
         """One answer, and who gave it."""
         pool, payload, passed = self._pool, msgspec.msgpack.encode(call.request), set[str]()
-        names = [each.name for each in workers]
+        names, unable = [each.name for each in workers], list[Member]()
 
         def passes(name: str) -> bool:
             now = time.monotonic()
@@ -155,7 +157,13 @@ class Jury:
         async def send(attempt: Attempt) -> tuple[Member, T]:
             if not any(map(self._is_live, names)):
                 raise _AllDown
-            member, reply = await self._call(attempt.endpoint, call, payload, passes)
+            try:
+                member, reply = await self._call(attempt.endpoint, call, payload, passes)
+            except Corrupt as error:  # it may be this worker's disk or link, and not the store
+                unable.append(workers[names.index(attempt.endpoint)])
+                if call.refuse_if_lost and pool.topology.spans_two(unable):
+                    await call.refuse_if_lost(str(error))
+                raise TryAgain(str(error)) from error
             return member, await call.read(reply)
 
         return await call.policy.call(names, send, timeout_s=call.timeout_s)
@@ -176,8 +184,6 @@ class Jury:
                 if (await asyncio.wait([reply], timeout=self._look_s))[0]:
                     return session.member, reply.result()
                 self._pool.send(name)  # which shows whether it is alive
-        except Corrupt as error:  # it may be this worker's disk or link, and not the store
-            raise TryAgain(str(error)) from error
         except Unavailable as error:
             raise Unreachable(str(error)) from error
         finally:

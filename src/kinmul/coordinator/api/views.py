@@ -19,6 +19,7 @@ from kinmul.planning.plan import CohortFacts, ViewOf
 from kinmul.protocol import choices
 from kinmul.protocol.tasks import Derive
 from kinmul.store import keys
+from kinmul.store.client import GivenUp
 
 
 async def confirm(
@@ -98,14 +99,25 @@ async def store_chunks(service: Service, user: str, cohort: CohortFacts, which: 
     requests = await service.aside(_requests, cohort, view.parent, choice)
     answers = await service.runner.deriver.derive(user, requests[which])
     if [answer.split()[0] for answer in answers] != (digests := chunks.read_index(index)[which]):
-        raise Corrupt(f"view {cohort.id} does not follow from its parent; delete it, and filter again")
+        raise _spoilt(cohort, "does not follow from its parent")
     # The store may have come back on an old disk meanwhile, or a worker may still write to a former one.
     if not set(digests) <= await stored_digests(service.store, cohort.id):
         raise Unavailable(f"the store lacks chunks that were just made for cohort {cohort.id}; try again")
 
 
 async def _read(service: Service, view: CohortFacts, digest: str) -> chunks.Bytes:
-    return (await service.store.get_chunk(keys.cohort_chunk(view.id, digest), digest)).packed
+    try:
+        return (
+            await bucket.read_chunk(service.ledger, service.store, keys.cohort_chunk(view.id, digest))
+        ).packed
+    except GivenUp as error:
+        raise Unavailable(f"view {view.id} is out of reach: {error}") from None
+    except Corrupt as error:
+        raise _spoilt(view, f"is damaged ({error})") from None
+
+
+def _spoilt(view: CohortFacts, how: str) -> Refused:
+    return Refused("bad-input", f"view {view.id} {how}; delete it, and filter again")
 
 
 def _requests(view: CohortFacts, parent: CohortFacts, encoded: chunks.Bytes) -> list[Derive]:

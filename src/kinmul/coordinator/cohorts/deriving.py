@@ -20,7 +20,7 @@ from kinmul.errors import Refused
 from kinmul.ledger.records.members import Members
 from kinmul.net.policy import Policy
 from kinmul.planning.plan import CohortFacts
-from kinmul.pool.agreement import Call, Jury, Question
+from kinmul.pool.agreement import Call, Jury, LossCheck, Question
 from kinmul.pool.sessions import Pool
 from kinmul.protocol import count_sums, numbers
 from kinmul.protocol.numbers import Numbers
@@ -42,8 +42,10 @@ CALL_BYTES = 60_000_000  # what it reads at that rate in the time that any call 
 
 
 class Deriver:
-    def __init__(self, pool: Pool, engine: Engine, members: Members) -> None:
-        self._pool = pool
+    def __init__(
+        self, pool: Pool, engine: Engine, members: Members, refuse_if_lost: LossCheck | None = None
+    ) -> None:
+        self._pool, self._refuse_if_lost = pool, refuse_if_lost
         self._jury = Jury(pool, engine, members, LATE_S / 2)
         self._policies = {
             method: Policy("worker", min_delay_s=2 * LATE_S, in_flight=4 * TASKS_PER_USER)
@@ -156,7 +158,8 @@ class Deriver:
             return reply
 
         def call(answers: Sequence[bytes]) -> Call[bytes]:
-            return Call(method, request(answers), read, self._policies[method], timeout_s, DEADLINE_S, hold_s)
+            asked, policy = request(answers), self._policies[method]
+            return Call(method, asked, read, policy, timeout_s, DEADLINE_S, hold_s, self._refuse_if_lost)
 
         protocol = 18 if isinstance(first := request(()), Derive) or first.cohort.view else 0
         return await self._jury.agreed(

@@ -18,7 +18,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from kinmul.errors import KinmulError
+from kinmul.errors import Corrupt, KinmulError
 from kinmul.planning.steps import SPARE_PARTS
 from kinmul.protocol.steps import Ask, Crew, Prepare, ShareName, Wish
 from kinmul.protocol.tasks import Address
@@ -126,6 +126,9 @@ class Group:
         self._unanswered: dict[asyncio.Future[Reply], tuple[_Round | None, Request]] = {}
         self._misses: Counter[int] = Counter()  # by slot, since it last got a stand-in
         self._rounds: set[_Round] = set()
+        self._unreadable: Corrupt | None = (
+            None  # the leader's own finding. Another's may be its machine's fault
+        )
 
     def drop(self) -> None:
         for task in self._unanswered:
@@ -145,6 +148,8 @@ class Group:
         try:
             again_at = 0.0  # after it has lost patience once, it does so each time that the wait has doubled
             while len(points := self._whole_points(step)) < self._blocks:
+                if self._unreadable:
+                    raise self._unreadable
                 usual_s = LATE * statistics.median(step.took_s) if step.took_s else self._silence_s
                 impatient_at = again_at or step.began + max(LEAST_PATIENCE_S, usual_s)
                 if time.monotonic() >= impatient_at:
@@ -302,6 +307,8 @@ class Group:
             self._workers.rests_until[name] = time.monotonic() + REST_S
             if not task.cancelled():
                 self._workers.trouble = str(error) if isinstance(error, KinmulError) else repr(error)
+                if isinstance(error, Corrupt) and name == self._workers.own.name:
+                    self._unreadable = error
         if step is None:
             self._preparing.remove(request)
             self._unready.discard(request)

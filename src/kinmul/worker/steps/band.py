@@ -73,8 +73,9 @@ class Band:
 
     async def multiply(self, ask: Ask, thin: Thin, tree: Tree, effort: Effort) -> tuple[Sums, float]:
         """The checked product, and when its check began."""
-        first = await self.first_replies(ask, tree)
-        await asyncio.shield(self._sketching)
+        # Both at once, since no reply will come of a cohort that the sketch has found unreadable.
+        first, _ = await all_of([self.first_replies(ask, tree), asyncio.shield(self._sketching)])
+        assert first
         began, replies = time.monotonic(), {name: reply for name, (_, reply) in first.items()}
         self._workers.decoded += any(name.point >= name.blocks for name in replies)
         effort.cpu_s += sum(each.cpu_s for each in replies.values())
