@@ -9,7 +9,7 @@ The old case also had no worker ever report a product. No real worker does that,
 The test of timely reports got a larger job, but its former job meets the same limit, with 1.02 against 1.04.
 
 **The limit of 1.25 on one stall** holds under the simulator's rules for which it was set. Under its present rules, in which parity gives way to checks, a stall costs 1.36 to 1.44 times a job of under a second, and a second test bounds that.
-Both run the shipped scheduler with its timeouts. No promise states either figure, and winning the difference back was not tried.
+Both run the shipped scheduler with its timeouts. No promise states either figure, and the difference is [N1424](N1424-a-stall-costs-a-short-job-over-a-quarter.md).
 
 **The spoilt chunk's test** undoes the confirmation on arrival. The usual path has `test_a_chunk_that_rots_before_an_upload_is_resumed…` in `tests/api/test_submissions.py`, which undoes nothing, and
 `test_a_chunk_that_is_spoilt_in_the_store_during_an_upload…` in `tests/client/test_failures.py`. Rot after a write was checked, within one run, has no possible fix at the completion: it may as well strike just after that has read the chunk. The scrub finds it.

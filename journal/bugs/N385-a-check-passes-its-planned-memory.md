@@ -9,4 +9,6 @@ By reading, a pool's thread can keep its last piece of work after it has answere
 
 **Fix.** The codings are summed in place, and the peak is 63.2 MB. A thread lets go of its work before it answers. The planner's allowance and the test are unchanged.
 
-**Test.** The one that found it, which meets the race only by chance.
+**Forcing the race** on today's code, by keeping each pool's last pieces of work, leaves the peak at 63.2 MB. Without the thread's letting go it was up to 64.3. So the race is real, but it did not give the 6 MB of that run.
+
+**Test.** The one that found it, and `test_a_thread_that_is_held_up_after_its_answer_keeps_none_of_its_inputs` beside it, which forces the race and fails without the fix.

@@ -10,3 +10,4 @@ Failures were kept for a minute and more, and a worker that is left out cannot s
 **Fix.** While the job gets on, each failed link is probed, and one that carries a sample is used again. The wait doubles for a link that passes probes and carries no reply.
 
 **Test.** `tests/scheduling/test_partitions.py`. With one check in fifty silent, a simulated job of 42 s took 76 s and left out 219 of 240 workers. It now takes 43 s, and leaves out at most 12.
+On 996 simulated workers it leaves out at most 19. The fix has not run on many real machines.

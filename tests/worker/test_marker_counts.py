@@ -1,6 +1,8 @@
 """The counts that a relationship matrix's terms are made from, which backups leave out, and their memory."""
 
 import tracemalloc
+import weakref
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
 from dataclasses import replace
 
@@ -17,7 +19,7 @@ from kinmul.protocol.tasks import CountCalls, Multiply
 from kinmul.worker import service
 from kinmul.worker.inputs.fetching import Fetcher
 from kinmul.worker.requests import deriving
-from kinmul.worker.resources.turns import Effort
+from kinmul.worker.resources.turns import Effort, Threads
 from kinmul.worker.tasks import marker_counts, multiplying
 from tests.check.jobs import JOBS, Rig
 
@@ -124,6 +126,18 @@ async def test_terms_take_no_more_memory_than_the_planner_allows(tmp_path, monke
         making = multiplying.compute(rig.context, Multiply(50, 0, point), Effort(0))
         assert await peak(making) < memory.product_bytes(rig.plan)
     assert await peak(rig.check(0)) < memory.tile_task_bytes(rig.plan)
+
+
+async def test_a_thread_that_is_held_up_after_its_answer_keeps_none_of_its_inputs(monkeypatch):
+    """Until it gets a core again it still has its work, as `kept` has here."""
+    kept, submit = [], ThreadPoolExecutor.submit
+    monkeypatch.setattr(
+        ThreadPoolExecutor, "submit", lambda pool, work: kept.append(work) or submit(pool, work)
+    )
+    alive = weakref.ref(sketch := np.ones(9))
+    assert await Threads(1, 0).run(Effort(0), sketch.sum) == 9
+    del sketch
+    assert kept and alive() is None
 
 
 async def test_chunks_that_are_counted_together_give_the_same_counts(rig):
