@@ -11,3 +11,5 @@ Status: fixed. Found by a testing model.
 **Test.** `test_reuse_does_not_renew_a_table_whose_room_a_job_waits_for` in `tests/ledger/test_room.py`.
 
 **Cost.** Such a table is computed again. The earlier job can still be read until it expires.
+
+**A timeout** in that test file was seen once, and has no known cause. It did not recur in 22 runs. In one on a busy machine, the slowest call to the ledger took 0.13 s of its 5.

@@ -7,11 +7,12 @@ from kinmul.data import chunks
 from kinmul.store import keys
 from tests import matrices
 from tests.api.caller import Caller, in_store, packed_chunks
+from tests.client.support import overwrite
 
 
 def rot(cluster, key):
     for place in keys.places_of(key):
-        in_store(cluster, lambda store, place=place: store.put(place, b"rotten"))
+        overwrite(cluster, place, b"rotten")
 
 
 @pytest.fixture(scope="module")
