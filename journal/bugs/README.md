@@ -22,6 +22,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | R33 | [With TLS, a 16 x 16 job can take minutes if all its spares are frozen and many workers share a core](R33-a-wide-code-under-tls.md) | the suite |
 | N1345 | [PC-Relate distorts the kinships of people who have markers that nearly all of their ancestry's training samples lack](N1345-markers-that-an-ancestry-lacks.md) | simulation |
 | N1380 | [After a power cut, two nodes of the replicated ledger wait for the third, or for an empty one in its place](N1380-two-ledger-nodes-wait-for-the-third.md) | a testing model |
+| N1424 | [One stalled worker can make a job of a fraction of a second take 44% longer](N1424-a-stall-costs-a-short-job-over-a-quarter.md) | a reviewing model |
 
 ## Settled
 
@@ -571,3 +572,4 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1501 | [Junk in one note stops a ledger's replica, and a stranger's answer crashes `doctor`](N1501-junk-ends-a-replica-and-the-doctor.md) | a testing model |
 | N1464 | [An erasure is confirmed on a bucket with versions while that throttles](N1464-an-erasure-passes-while-s3-throttles.md) | a testing model |
 | N1385 | [A filter of a sound cohort keeps giving the view that has rotted](N1385-a-filter-finds-its-rotten-view-again.md) | a testing model |
+| N1423 | [On a rotten cohort a PCA never ends, and other requests blame the coordinator](N1423-requests-on-a-rotten-cohort-do-not-end.md) | a testing model |
