@@ -2,10 +2,12 @@
 
 import numpy as np
 import pytest
+from blake3 import blake3
 
 from kinmul.analyses.steps import pair_counts
 from kinmul.analyses.steps.interface import NoAnswer
 from kinmul.analyses.steps.pca import Projection
+from kinmul.arithmetic.thin import library
 from tests.steps.local import Pca, exact_components, populations, run, sine, standardised
 
 
@@ -47,6 +49,18 @@ def test_the_samples_of_either_array_are_projected_as_far_out_as_if_they_had_tra
     for rows in trains & small, trains & ~small, ~trains & small, ~trains & ~small:
         ratio = np.sum(projected.by_sample[rows, 1:3] * expected[rows]) / np.square(expected[rows]).sum()
         assert 0.9 < ratio < 1.1
+
+
+@pytest.mark.parametrize(("version", "bits"), [(4, "82f3ada5396ae26a"), (5, "c8fe3dd8965a56e7")])
+def test_summed_and_fitted_loadings_have_their_recorded_bits_on_every_path(monkeypatch, version, bits):
+    """A lost tile must be computed again to its recorded hash, also by a later version."""
+    noise = np.frombuffer(blake3(b"genotypes").digest(93 * 700), np.uint8).reshape(93, 700)
+    calls = np.where(noise[3:] < 128, noise[np.arange(90) % 3], noise[3:]) % 3
+    calls[::2, 300:] = 3
+    for path in library.usable_paths():
+        monkeypatch.setenv("KINMUL_KERNEL", path)
+        answer = run(Pca(components=3, version=version), calls)
+        assert blake3(answer.tile(0, 90).tobytes()).hexdigest(8) == bits
 
 
 @pytest.mark.parametrize("lacking", [100, 2000])

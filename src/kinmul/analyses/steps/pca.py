@@ -221,7 +221,7 @@ class Pca(Analysis, frozen=True, tag="pca"):
         """
         vectors = np.zeros((self.components, genotypes.samples), np.float32)
         vectors[:, trains] = found.vectors
-        regression = self._regression(genotypes.markers)
+        regression = self._regression()
         model = yield from regression.regressed(genotypes, z.frequencies, trains, vectors)
         slopes = np.asarray(model.by_marker.T[1:] * z.weights, np.float32)
         placed = (yield from _projected(z, slopes, rates))[:, trains]
@@ -232,8 +232,9 @@ class Pca(Analysis, frozen=True, tag="pca"):
             )
         return np.asarray(slopes / lengths[:, None], np.float32)
 
-    def _regression(self, markers: int) -> ancestry.Regression:
-        at_once = ancestry.columns_at_once(self.components, markers)
+    def _regression(self) -> ancestry.Regression:
+        """A column of its steps takes about twice the memory of one of the search's."""
+        at_once = max(1, self._search(1).width // 2)
         return ancestry.Regression(components=self.components, columns_at_once=at_once, predicts_missing=True)
 
     def _find(self, matrix: "_Relationships", trains: NDArray[np.bool_], rates: Matrix) -> Steps["_Found"]:
@@ -276,7 +277,7 @@ class Pca(Analysis, frozen=True, tag="pca"):
         return max(searching, 40 * self.answer_columns * (samples + markers))
 
     def bytes_for_missing_calls(self, samples: int, markers: int) -> int:
-        regression, shape = self._regression(markers), (samples, markers)
+        regression, shape = self._regression(), (samples, markers)
         found = self.components * (16 * samples + 4 * markers)
         fitting = found + regression.working_bytes(*shape) + regression.bytes_for_missing_calls(*shape)
         beyond = max(0, fitting - self.working_bytes(*shape)) if self.version >= FITTING_LOADINGS else 0
