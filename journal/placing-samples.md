@@ -35,4 +35,4 @@ Here the training samples' places are plink2's, and the others must match them (
 | the training samples projected too, which mends only PC-Relate | 1.33 | 6 |
 | **the regression's slopes, scaled to the training samples** | 0.23 | 2 |
 
-The slopes change no format, and `project` stays as it is. They are used only if the training samples' own projections miss a strong component by over 5%, so that an evenly called cohort keeps its bits and its cost.
+The slopes change no format, and `project` stays as it is. They are used only if the training samples' own projections miss a strong component by over 5%, or any by half, so that an evenly called cohort keeps its bits and its cost.

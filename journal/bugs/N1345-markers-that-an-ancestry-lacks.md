@@ -7,6 +7,8 @@ Status: open. Found by simulation.
 - Two fully typed strangers from there, who do not train, get 0.15, also with the true components.
 - If three of the thirty are fully typed, those become a component of their own, and a parent and child get 0.17. The command names the three.
 
+One population does the same: where 95 of 100 people had a twentieth of the markers, two fully typed strangers who did not train got 0.13.
+
 **Cause.** Nothing says what that ancestry's frequencies are at those markers.
 
 **What was tried.** No way of placing the samples helps ([the journal](../placing-samples.md)), and no ridge can. Dropping a marker whenever a component's carriers lack it would,

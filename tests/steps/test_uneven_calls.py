@@ -51,6 +51,13 @@ def test_the_samples_of_either_array_are_projected_as_far_out_as_if_they_had_tra
         assert 0.9 < ratio < 1.1
 
 
+def test_a_small_array_is_not_projected_far_out_on_a_component_that_is_noise():
+    calls, trains = populations(200, 20_000, groups=1), np.arange(200) < 160
+    calls[::2, 1000:] = 3
+    scores = np.abs(run(planned(Pca().of(1, trains, 500)), calls).by_sample[:, 1])
+    assert scores[~trains].max() < scores[trains].max()
+
+
 @pytest.mark.parametrize(("version", "bits"), [(4, "82f3ada5396ae26a"), (5, "c8fe3dd8965a56e7")])
 def test_summed_and_fitted_loadings_have_their_recorded_bits_on_every_path(monkeypatch, version, bits):
     """A lost tile must be computed again to its recorded hash, also by a later version."""

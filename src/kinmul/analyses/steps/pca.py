@@ -43,6 +43,7 @@ WITH_MISSING_CALLS = 3
 MARKING_FEW_CALLS = 4  # of `Pca`. Version 3 did not mark the samples that have too few calls
 FITTING_LOADINGS = 5  # of `Pca`. Version 4 did not test `MOST_MISPLACEMENT`
 MOST_MISPLACEMENT = 0.05  # of a component's length, by which the training samples' projections may miss it
+MOST_MISPLACEMENT_OF_NOISE = 0.5  # of one that does not stand out, which they miss by the share missing
 # Each missing call adds a rounding error to a sample's sum, and the sum is divided by its call rate. So if
 # a sample has a lower rate than this, what rounding leaves is multiplied too.
 FEW_CALLS = 0.05
@@ -446,13 +447,12 @@ def _outstanding(
 
 
 def _misplaces(genotypes: Genotypes, found: _Found, trains: NDArray[np.bool_], rates: Matrix) -> bool:
-    """Whether the summed loadings miss a component that stands out, and a regression has enough samples."""
-    misses = (
-        found.scores[nth, trains] - found.vectors[nth]
-        for nth in _outstanding(genotypes, found, trains, rates)
-    )
-    is_far = any(math.sqrt(dense.total(each * each)) > MOST_MISPLACEMENT for each in misses)
-    return is_far and int(trains.sum()) > 1 + len(found.vectors)
+    """Whether the summed loadings miss a component, and a regression has enough samples."""
+    limits = np.full(len(found.vectors), MOST_MISPLACEMENT_OF_NOISE)
+    limits[list(_outstanding(genotypes, found, trains, rates))] = MOST_MISPLACEMENT
+    pairs = zip(found.scores, found.vectors, strict=True)
+    misses = np.sqrt([dense.total(np.square(placed[trains] - vector)) for placed, vector in pairs])
+    return bool((misses > limits).any()) and int(trains.sum()) > 1 + len(limits)
 
 
 def _require_little_distortion(

@@ -31,7 +31,7 @@ _ROUNDING = 1e-6  # of a unit vector. Version 1 declared so much of the first ei
 _PAIRS_COUNTED = 5_000  # training samples, up to which later versions always count each pair's markers
 _FEW_CALLS = 0.05  # a call rate. Dividing by less magnifies the rounding of float32 too much
 _ABOVE_NOISE = 1.25  # times the largest eigenvalue of strangers, from which a component stands out
-_MOST_MISPLACEMENT = 0.05  # of its length, beyond which loadings are fitted
+_MOST_MISPLACEMENT = 0.05, 0.5  # of its length, and of another's, beyond which loadings are fitted
 _BAND = 4096  # samples
 _OTHER_SWEEPS = 9  # at most, beside those of the search for an omitted component
 
@@ -165,8 +165,9 @@ class _Relationships:
         """As docs/pca.md defines them, and whether they are fitted."""
         cohort, count, summed = self._cohort, len(vectors), self.by_marker(vectors) / values
         noise = np.square(1 + np.sqrt(count * (np.square(vectors) / self._calls).sum(axis=0)))
-        misses = np.linalg.norm(self._projected(summed) - vectors, axis=0)[values > _ABOVE_NOISE * noise]
-        if not (misses > _MOST_MISPLACEMENT).any() or count <= 1 + len(values):
+        misses = np.linalg.norm(self._projected(summed) - vectors, axis=0)
+        limits = np.where(values > _ABOVE_NOISE * noise, *_MOST_MISPLACEMENT)
+        if not (misses > limits).any() or count <= 1 + len(values):
             return summed, False
         basis, weights = (
             np.linalg.qr(np.column_stack([np.ones(count), vectors]))[0],
