@@ -9,4 +9,7 @@ Status: fixed. Found by a testing model.
 **Fix.** A sample trains if its calls can show its duplicate, which takes about 100. With `--pcs N` they must show a first degree, which takes about 400, since `pca` gives a poorly called sample
 its full weight. An ancestry with fewer calls than that is still not fitted, and the review names its pairs ([N1345](N1345-markers-that-an-ancestry-lacks.md)).
 
-**Test.** `test_an_ancestry_that_was_typed_on_a_small_array_trains` in `tests/pc_relate/test_job.py`.
+That first let failed samples with 550 random calls train too, and a testing model showed that they took a component's place. So with `--pcs N`, a sample that
+cannot show a second degree must also share 100 markers with the other such samples, on average.
+
+**Test.** `test_failed_samples_that_share_few_markers_…` and `test_an_ancestry_that_was_typed_on_a_small_array_trains` in `tests/pc_relate/test_job.py`.

@@ -294,6 +294,12 @@ def test_an_ancestry_that_was_typed_on_a_small_array_trains(client, count):
     assert not len(related(client, calls, 0.0884, pcs=count).read())
 
 
+def test_failed_samples_that_share_few_markers_do_not_train_a_number_of_components(client):
+    calls = (rng := np.random.default_rng(0)).binomial(2, 0.3, (60, 30_000))
+    calls[40:][rng.random((20, 30_000)) > 0.02] = 3
+    assert np.array_equal(pcs.used_by(related(client, calls, pcs=2))[:, 0], np.arange(60) < 40)
+
+
 def test_nearly_empty_samples_in_a_given_training_set_do_not_become_components(client):
     calls = families(100, 9000)
     calls[3::10, 3:] = 3
@@ -403,6 +409,18 @@ def test_verify_follows_a_filter_of_the_batches_alone_or_between_them(client, tm
     kinmul.multiply(grown, client=client, **given).save(out := tmp_path / "t.npy")
     assert kinmul.verify(
         out, first, batches=batches, align=True, **given | of_batches | midway
+    ).provenance_compared
+
+
+def test_verify_gives_a_choice_of_markers_to_the_other_cohort_too(client, tmp_path):
+    people, given = study(60, 900), {"missing": "pairwise"}
+    first, batch, other = (
+        write(people.take(slice(top, top + 20)), tmp_path / f"{top}.bed") for top in (0, 20, 40)
+    )
+    sides = client.append(client.upload(first), batch), client.upload(other, chr="1,2")
+    kinmul.multiply(*sides, client=client, align=True, **given).save(out := tmp_path / "t.npy")
+    assert kinmul.verify(
+        out, first, other, batches=[batch], align=True, chr="1,2", **given
     ).provenance_compared
 
 

@@ -65,7 +65,8 @@ def midway(cluster, client, calls, **fields):
 def test_a_job_gives_the_bits_of_one_process(client, missing, scheme):
     calls, trains = cohort(missing), np.arange(1500) % 5 > 0
     found = kinmul.pca(as_array(calls), 6, client, train=trains, missing="pairwise", scheme=scheme)
-    assert_same_bits(found, answer := run(Pca.func.of(6, trains, 500), calls))
+    planned = Pca.func.of(6, trains, 500).as_planned(has_missing=bool(missing))
+    assert_same_bits(found, answer := run(planned, calls))
     assert np.array_equal(found.trained, trains) and found.passes == answer.summary[1, 0]
     others = kinmul.project(as_array(calls[:77]), found, client, missing="pairwise", scheme=scheme)
     expected = run(Projection(components=6), calls[:77], answer.by_marker.T).by_sample

@@ -41,7 +41,8 @@ from kinmul.data.cohorts.name_lists import listed_in
 from kinmul.data.cohorts.reading import NameList, Reading
 from kinmul.data.cohorts.source import Source
 from kinmul.data.labels import Step
-from kinmul.data.packing import pack
+from kinmul.data.packing import MISSING, pack
+from kinmul.data.tallies import MISSED
 from kinmul.errors import JobFailed, KinmulError, Refused
 from kinmul.protocol import models, numbers
 
@@ -49,6 +50,7 @@ Pcs: TypeAlias = int | str | os.PathLike[str] | Scores | NDArray[np.floating]
 # The regression takes a sample's leverage, as a share, from its kinships. This much may cost a degree.
 _HIGH_LEVERAGE = 0.25
 _NEARLY_IDENTICAL = 0.45  # as a kinship
+_SHARED_ON_AN_ARRAY = 100  # markers, on average, between a poorly called sample and the other such samples
 
 
 @dataclass(frozen=True)
@@ -268,7 +270,7 @@ class _Stages:
         """Nearly all strangers train, or an ancestry that was typed on a small array would not be fitted.
 
         A sample needs the calls to show its duplicate. `pca` weighs all samples alike, so there it must show
-        its first degree too.
+        its first degree too, and its second unless it is of a small array.
         """
         for_components, shown = components != 0, FIRST_DEGREE if components else DUPLICATE
         if chosen is None:
@@ -293,6 +295,9 @@ class _Stages:
         cutoff = _training_cutoff(self.cohort.shape[1], given=given)
         pairs = self._run([], self.computing, reducer="kinship", minimum=cutoff)
         poor = [each.row for each in pairs.poorly_called(max(cutoff, shown))]
+        if shown == FIRST_DEGREE:
+            doubtful = [each.row for each in pairs.poorly_called(max(cutoff, SECOND_DEGREE))]
+            poor += self._of_no_array(np.intersect1d(among, np.setdiff1d(doubtful, poor)).astype(np.int64))
         called = np.setdiff1d(among, poor)
         if given and 2 * len(called) <= len(among):  # the user means these samples, however few their calls
             called = among
@@ -307,6 +312,15 @@ class _Stages:
             self._record("king", pairs.outline.job, self.cohort.shape[0])
             self._record("unrelated", cutoff, len(rows))
         return rows
+
+    def _of_no_array(self, rows: NDArray[np.int64]) -> list[int]:
+        """Those that share few markers with the others, as failed samples do. `pca` would fit that noise."""
+        if len(rows) < 2:
+            return list(rows.tolist())
+        some = self.cohort._open("pairwise").take_samples(rows.tolist())
+        others = np.maximum(len(rows) - 1 - some.count_codes()[:, MISSING], 0).astype(np.int64)
+        shared = (others.sum() - some.tally(others[None])[0, :, MISSED]) / (len(rows) - 1)
+        return list(rows[shared < _SHARED_ON_AN_ARRAY].tolist())
 
     @property
     def _of_steps(self) -> Computing:

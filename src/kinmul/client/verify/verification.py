@@ -38,7 +38,7 @@ from kinmul.client.verify.pair_verification import (
 )
 from kinmul.client.verify.sampling import Sample, Sampled, only
 from kinmul.data import chunks
-from kinmul.data.cohorts.batches import left_to_filter, read_grown
+from kinmul.data.cohorts.batches import left_to_filter, lists_of_batches, read_grown
 from kinmul.data.cohorts.name_lists import read_lists
 from kinmul.data.cohorts.reading import Missing, Reading, ReadingOptions, with_options
 from kinmul.data.cohorts.source import Source
@@ -129,8 +129,10 @@ def verify(
     if isinstance(batches, str | os.PathLike) or hasattr(batches, "shape"):
         raise Refused("bad-input", "batches is a list, with a path or an array for each batch")
     if batches:
-        a = read_grown(a, batches, reading := read_lists(reading), steps := _steps_of_a(Path(path)))
-        reading = left_to_filter(reading, steps)
+        steps = _steps_of_a(Path(path))
+        only_batches = lists_of_batches(steps) if b is None else set()  # or they may be B's
+        a = read_grown(a, batches, reading := read_lists(reading), steps, only_batches)
+        reading = left_to_filter(reading, steps, only_batches)
     if unrelated and (b is not None or listed_in(Path(path)) != "kinship"):
         raise Refused("bad-input", "--unrelated goes with a .kin0 file of the pairs within one cohort")
     if Path(path).suffix == ".eigenvec":

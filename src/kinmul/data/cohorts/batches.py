@@ -1,6 +1,6 @@
 """Gives a batch of new samples the markers of the cohort that it is to join, and joins their rows."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from dataclasses import replace
 from functools import cache
 from itertools import accumulate, takewhile
@@ -78,20 +78,21 @@ def stacked(parts: Sequence[Source]) -> Source:
 
 
 def read_grown(
-    first: Genotypes, batches: Sequence[Genotypes], reading: Reading, recorded: Sequence[Step] = ()
+    first: Genotypes,
+    batches: Sequence[Genotypes],
+    reading: Reading,
+    recorded: Sequence[Step] = (),
+    only_batches: Collection[str] = (),
 ) -> Source:
     """What uploading and appending these has made. Its samples and calls are yet to be filtered.
 
     But a part gets those filters that the cohort's `recorded` steps show it to have had by itself.
     """
-    only_batches, appends = (
-        _lists_of_batches(recorded),
-        [at for at, each in enumerate(recorded) if each.step == APPEND],
-    )
+    appends = [at for at, each in enumerate(recorded) if each.step == APPEND]
     for count in reversed(range(1, len(appends))):
         since = appends[count - 1] + 1
         if _DROPS.keys() & {each.step for each in recorded[since : appends[count]]}:  # it was filtered midway
-            first = read_grown(first, batches[:count], reading, recorded[: appends[count]])
+            first = read_grown(first, batches[:count], reading, recorded[: appends[count]], only_batches)
             batches, recorded = batches[count:], recorded[since:]
             break
     own = _own_filters(recorded) + [set()] * (1 + len(batches))
@@ -123,16 +124,16 @@ def read_grown(
     return replace(stacked(parts), labels=labels, steps=(*old.steps, *steps[1:]))
 
 
-def left_to_filter(reading: Reading, recorded: Sequence[Step]) -> Reading:
+def left_to_filter(reading: Reading, recorded: Sequence[Step], only_batches: Collection[str] = ()) -> Reading:
     """Without the options that `read_grown` gives to parts, unless the whole cohort has had them too."""
     of_whole = {step.step for step in takewhile(lambda step: step.step != APPEND, reversed(recorded))}
     if _own_filters(recorded) and "align" not in of_whole:
         reading = replace(reading, align=False)
     earlier = (_DROPS.keys() & {step.step for step in recorded}).union(*_own_filters(recorded))
-    return _without(reading, earlier - of_whole | _lists_of_batches(recorded))
+    return _without(reading, earlier - of_whole | set(only_batches))
 
 
-def _lists_of_batches(steps: Sequence[Step]) -> set[str]:
+def lists_of_batches(steps: Sequence[Step]) -> set[str]:
     """The choices of markers that a grown cohort has never had, so that only its batches can have."""
     names = {step.step for step in steps}
     return {"chr", "extract", "exclude"} - names if APPEND in names else set()
