@@ -23,6 +23,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1345 | [PC-Relate distorts the kinships of people who have markers that nearly all of their ancestry's training samples lack](N1345-markers-that-an-ancestry-lacks.md) | simulation |
 | N1380 | [After a power cut, two nodes of the replicated ledger wait for the third, or for an empty one in its place](N1380-two-ledger-nodes-wait-for-the-third.md) | a testing model |
 | N1424 | [One stalled worker can make a job of a fraction of a second take 44% longer](N1424-a-stall-costs-a-short-job-over-a-quarter.md) | a reviewing model |
+| R1425 | [A worker that is down now and then still gets a request about a chunk](R1425-a-worker-that-is-down-gets-requests-for-chunks.md) | a testing model |
 
 ## Settled
 
