@@ -18,7 +18,7 @@ from kinmul.analyses.centring import Centring
 from kinmul.analyses.kinds import BY_KIND, WITH_NUMBERS, AnyReducer
 from kinmul.analyses.pc_relate import PcRelate
 from kinmul.analyses.steps.interface import DIGITS, Analysis
-from kinmul.coordinator import relating, steps
+from kinmul.coordinator import counted_alleles, relating, steps
 from kinmul.coordinator.cohorts import labels
 from kinmul.coordinator.earlier import content_hash, plan_around
 from kinmul.coordinator.reports import plan_info
@@ -186,6 +186,8 @@ async def _admit(service: Service, resolved: ResolvedSubmission) -> JobRecord:
         if job := await jobs.with_key(resolved.user, key):
             return job
         raise key_spent(key)
+    if resolved.asked.reducer not in WITH_NUMBERS:
+        await counted_alleles.refuse_opposite(service, resolved.user, resolved.a, resolved.b)
     if (stored := resolved.reusable(before.stored)) and (
         job := await jobs.reuse(resolved.job_request, stored.id)
     ):

@@ -13,6 +13,7 @@ from kinmul.coordinator import ids
 from kinmul.coordinator.offload import INLINE_BYTES
 from kinmul.data import species
 from kinmul.data.labels import (
+    COUNTS_FIRST,
     UNKNOWN_ALLELE,
     Marker,
     Step,
@@ -166,6 +167,11 @@ def not_autosomal(packed: PackedLabels) -> int:
 def declared_autosomes(packed: PackedLabels) -> int | None:
     """How many autosomes the cohort's files said that its species has, if they did."""
     return recorded_autosomes(_steps(packed))
+
+
+def says_what_it_counts(packed: PackedLabels) -> bool:
+    """Whether its labels say which allele of each marker is counted."""
+    return any(_markers(packed).counted or ()) or any(step.step == COUNTS_FIRST for step in _steps(packed))
 
 
 def _steps(packed: PackedLabels) -> list[Step]:
