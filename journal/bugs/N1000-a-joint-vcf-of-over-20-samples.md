@@ -7,7 +7,7 @@ Status: fixed. Found by a reviewing model.
 **Cause.** Only files of up to 20 samples were judged, though what counts is the number of founders. A large family also has no variant in a single copy, which was the evidence.
 
 **Fix.** A VCF of any size is judged, and any other cohort of up to 500 samples. Copies are counted in founders' haplotypes. Over 100 samples pass if under 1% of the variants are at stake.
-Such a cohort's loadings still serve projections. N1014 has what is left. See [the design](../absent-sites.md#larger-files).
+Such a cohort's loadings still serve projections. See [the design](../absent-sites.md#larger-files).
 
 **Cost.** A VCF's calls are counted once as they are read. `--align` counts a cohort of up to 500 samples. A typed family without its monomorphic markers looks the same, and needs `--absent missing`.
 

@@ -1,5 +1,6 @@
 """Files of variant sites that do not show it by themselves, and sites that are absent for other reasons."""
 
+from contextlib import suppress
 from dataclasses import replace
 
 import numpy as np
@@ -21,6 +22,7 @@ from tests.genotypes.test_joint_files import (
     with_rejected_candidates,
 )
 from tests.genotypes.writers import as_plink_1, codes, variant_sites, write
+from tests.open_bugs.marker import BugShows, open_bug
 
 
 def frame_of(data, levels=5):
@@ -180,3 +182,25 @@ def test_families_whose_joint_files_were_merged_are_refused_or_filled(tmp_path, 
     assert np.array_equal(codes(open_inputs(path, absent="ref")[0]), whole[:, sites])
     of_arrays = merged(lambda _: random.random(SITES) < 0.7)
     assert not open_inputs(of_arrays, missing="pairwise")[0].report
+
+
+def cut_out(folder, count, founders):
+    """The first person of a joint file, at all of its sites, and a panel."""
+    her = write(variant_sites(people(count, founders)).take([0]), folder / "her.vcf")
+    return her, write(people(100, seed=2), folder / "panel.bed")
+
+
+def test_a_person_who_was_cut_out_of_a_trios_file_is_refused_or_filled(tmp_path):
+    her, panel = cut_out(tmp_path, 3, 2)
+    with pytest.raises(Refused, match="only variant sites"):
+        open_inputs(her, panel, align=True)
+    assert_whole(open_inputs(her, panel, align=True, absent="ref")[0], people(1))
+    typed = people(1).take(columns=FREQUENCIES > 0.03)
+    assert open_inputs(write(typed, her), panel, align=True)[0].markers == len(typed.markers)
+
+
+@open_bug("N1311")
+def test_so_is_one_who_was_cut_out_of_a_file_of_five_founders(tmp_path):
+    with suppress(Refused):
+        if open_inputs(*cut_out(tmp_path, 5, 5), align=True)[0].markers < SITES:
+            raise BugShows

@@ -175,10 +175,19 @@ def _lacks_sites(side: Source, other: Source, found: Alignment, reading: Reading
     if len(found.b_columns) == other.markers or side.stands_in:
         return False
     # Those who remain are 0/0 wherever only the others had a variant, as if they had been typed.
-    has_lost_samples = side.samples < side.steps[0].samples <= FEW
     return variant_sites.lacks_sites(side, other, found) or (
-        has_lost_samples and _lacks_rare_sites(side, other, found, reading)
+        _has_lost_samples(side, other, found) and _lacks_rare_sites(side, other, found, reading)
     )
+
+
+def _has_lost_samples(side: Source, other: Source, found: Alignment) -> bool:
+    """Whether it is part of a few people's joint file, by a filter here or by `bcftools view -s`."""
+    if not is_from_caller(side) or side.steps[0].samples > FEW:
+        return False
+    if side.samples != side.steps[0].samples:
+        return side.samples < side.steps[0].samples
+    theirs = variant_sites.predictors(other).take(found.b_columns, found.swapped).count_codes()
+    return variant_sites.has_too_many_rare_variants(side.count_codes()[found.a_columns], theirs)
 
 
 def _lacks_rare_sites(side: Source, other: Source, found: Alignment, reading: Reading) -> bool:

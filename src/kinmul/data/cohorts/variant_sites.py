@@ -34,6 +34,7 @@ _CHANCE = 3  # deviations, by which a count of heterozygous calls may stray
 _SEVERAL = 5  # samples, of whom one nearly always carries a common variant
 _KIN = 0.2  # of the variants that one sample alone has. Whoever carries more of them may descend from her
 _SCARCE = 8  # times fewer sites than a rough prediction are next to none
+_OF_A_FAMILY = 0.35  # of a file's rare variants. One of a trio has half, and a typed foreigner fewer
 _STRAY = 0.05  # 0/0 calls for each 0/1 call. Splitting multi-allelic sites makes a few
 _BLOCKS = frozenset({"<NON_REF>", "<*>", UNKNOWN_ALLELE})  # the ALT of a gVCF's line for a whole region
 
@@ -302,6 +303,16 @@ def lacks_common_sites(samples: int, shared: Counts, absent: Counts) -> bool:
     if samples < _SEVERAL or lacking < _AMPLE_EVIDENCE:
         return False
     return lacking / (listed + lacking) > max(0.1, 0.8 * len(absent) / (len(shared) + len(absent)))
+
+
+def has_too_many_rare_variants(own: Counts, theirs: Counts) -> bool:
+    """Whether a few people have a good part of the shared variants that are rare in the other cohort.
+
+    Somebody who was cut out of her family's file does, since each of its sites is somebody's variant.
+    """
+    rare = (share_of_zeros(theirs) ** own[0].sum() > 0.9) & (copies(theirs) > 0)
+    carried = np.count_nonzero(copies(own[rare]))
+    return bool(carried >= EVIDENCE and carried > _OF_A_FAMILY * rare.sum())
 
 
 def lacks_rare_sites(samples: int, shared: Counts, absent: Counts) -> bool:
