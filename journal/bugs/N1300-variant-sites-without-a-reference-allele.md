@@ -8,6 +8,6 @@ Status: fixed. Found by a testing model.
 
 **Fix.** A few people's file that counts the rarer allele is judged by its sites at which all are alike, also among those that the other cohort does not list. Frames go through the same tests as files. Neither can be filled, so both are refused.
 
-**Cost.** An F1 hybrid's file from PLINK 1 looks the same, and needs `--absent missing`.
+**Cost.** PLINK 1's file of an F1 hybrid, or of a trio at very common markers alone, looks the same, and needs `--absent missing`.
 
 **Test.** `test_variant_sites_show_although_both_files_count_the_rarer_allele` and `test_a_frame_of_variant_sites_is_refused` in `tests/genotypes/test_hidden_variant_sites.py`.

@@ -120,7 +120,7 @@ def test_sites_that_a_panels_quality_control_removed_do_not_become_reference(tmp
     her, passed = people(1, seed=2), np.random.default_rng(7).random(SITES) > 0.08
     panel = variant_sites(people(count).take(columns=passed))
     paths = write(panel, tmp_path / "panel.vcf"), write(variant_sites(her), tmp_path / "her.vcf")
-    with pytest.raises(Refused, match=r"as if a filter had removed [5-9]\.\d%"):
+    with pytest.raises(Refused, match=r"as if a filter had removed [3-9]\.\d%"):
         open_inputs(*paths, align=True, absent="ref")
     found = open_inputs(*paths, align=True, absent="ref", extract=[marker.name for marker in panel.markers])
     assert np.array_equal(codes(found[0]), panel.calls)
@@ -204,3 +204,21 @@ def test_so_is_one_who_was_cut_out_of_a_file_of_five_founders(tmp_path):
     with suppress(Refused):
         if open_inputs(*cut_out(tmp_path, 5, 5), align=True)[0].markers < SITES:
             raise BugShows
+
+
+@pytest.mark.parametrize("count", [8, 25])
+def test_inbred_lines_are_not_taken_for_a_filtered_panel(tmp_path, count):
+    sides = [people(count, seed=seed) for seed in (1, 2)]
+    sides = [replace(side, calls=2 * (side.calls > 0)) for side in sides]
+    paths = [write(variant_sites(side), tmp_path / f"{at}.vcf") for at, side in enumerate(sides)]
+    varying = np.vstack([side.calls for side in sides]).any(axis=0)
+    assert open_inputs(*paths, align=True, absent="ref")[0].markers == varying.sum()
+
+
+def test_a_chip_of_crossbreds_that_lacks_markers_at_random_passes(tmp_path):
+    random = np.random.default_rng(7)
+    p, kept = random.uniform(0.03, 0.97, SITES), random.random(SITES) > 0.05
+    calls = sum(random.binomial(1, random.beta(4 * p, 4 - 4 * p), (700, SITES)) for _ in range(2))
+    herd = write(replace(people(700), calls=calls).take(columns=kept), tmp_path / "herd.bed")
+    others = write(replace(people(60), calls=random.binomial(2, p, (60, SITES))), tmp_path / "others.bed")
+    assert open_inputs(herd, others, align=True)[0].markers == kept.sum()

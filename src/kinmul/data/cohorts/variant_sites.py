@@ -35,6 +35,7 @@ _SEVERAL = 5  # samples, of whom one nearly always carries a common variant
 _KIN = 0.2  # of the variants that one sample alone has. Whoever carries more of them may descend from her
 _SCARCE = 8  # times fewer sites than a rough prediction are next to none
 _OF_A_FAMILY = 0.35  # of a file's rare variants. One of a trio has half, and a typed foreigner fewer
+_FOREIGN = 3  # times as often may another ancestry be 1/1 where no founder has a variant as where one has
 _STRAY = 0.05  # 0/0 calls for each 0/1 call. Splitting multi-allelic sites makes a few
 _BLOCKS = frozenset({"<NON_REF>", "<*>", UNKNOWN_ALLELE})  # the ALT of a gVCF's line for a whole region
 
@@ -276,18 +277,19 @@ def causes_of_absence(
     """The shares of the other cohort's variants that a filter took from the file, and that it never had.
 
     People are 1/1 less often for the variants that none of its founders has than for those that one has.
-    So any further 1/1 calls in the `absent` columns are a filter's doing.
+    So many more 1/1 calls in the `absent` columns are a filter's doing.
     """
     if side.samples < _SEVERAL:
         return 0, 1
     theirs = predictors(other).count_codes()
     lacking, shared = theirs[absent], theirs[found.b_columns]
-    single = shared[_in_one_haplotype(own[found.a_columns], _spectrum(side, own).repeats())]
+    repeats, own = _spectrum(side, own).repeats(), own[found.a_columns]
+    single = shared[_in_one_haplotype(own, repeats) | (own[:, 1] + own[:, 2] == 1)]  # an inbred line's is 1/1
     sites = [np.count_nonzero(each[:, 2]) for each in (lacking, single)]
-    is_clear = sites[0] - sites[1] > _CHANCE * math.sqrt(sum(sites))
+    is_clear = sites[0] - _FOREIGN * sites[1] > _CHANCE * math.sqrt(sum(sites))
     totals = np.maximum(lacking.sum(axis=0) + shared.sum(axis=0), 1)
-    excess = max(0, lacking[:, 2].sum() - single[:, 2].sum()) if is_clear else 0
-    return float(excess / totals[2]), float(single[:, 1].sum() / totals[1])
+    excess = max(0, lacking[:, 2].sum() - _FOREIGN * single[:, 2].sum()) if is_clear else 0
+    return float(excess / totals[2]), float(single[:, 1:3].sum() / totals[1])
 
 
 def lacks_common_sites(samples: int, shared: Counts, absent: Counts) -> bool:
@@ -303,6 +305,14 @@ def lacks_common_sites(samples: int, shared: Counts, absent: Counts) -> bool:
     if samples < _SEVERAL or lacking < _AMPLE_EVIDENCE:
         return False
     return lacking / (listed + lacking) > max(0.1, 0.8 * len(absent) / (len(shared) + len(absent)))
+
+
+def lacks_sites_at_random(other: Source, found: Alignment) -> bool:
+    """Whether the other cohort is hardly more often 0/0 at its unshared sites than at the shared ones."""
+    counts = predictors(other).count_codes().astype(float)
+    shared = counts[found.b_columns].sum(axis=0)
+    unshared = counts.sum(axis=0) - shared
+    return bool(shared[0] > shared[1] / 4 and unshared[0] * shared[1] < 1.5 * shared[0] * unshared[1])
 
 
 def has_too_many_rare_variants(own: Counts, theirs: Counts) -> bool:

@@ -1,0 +1,13 @@
+# N1313: `--absent ref` takes inbred lines for a filtered panel
+
+Status: fixed. Found by a testing model.
+
+**How it showed.** Two unfiltered joint VCFs of 25 lines were compared at 14,923 of their 21,484 sites. With 8 lines, or beside another ancestry, they were refused.
+
+**Cause.** The fix of N1301 took every rare variant to be 0/1, and allowed nothing for drift.
+
+**Fix.** One line's own 1/1 calls count as rare variants, and it takes three times as many 1/1 calls at the absent sites.
+
+**Cost.** A filter's traces are not found in inbred lines, nor a light one's in a file of a few founders.
+
+**Test.** `test_inbred_lines_are_not_taken_for_a_filtered_panel` in `tests/genotypes/test_hidden_variant_sites.py`.
