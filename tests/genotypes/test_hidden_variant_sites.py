@@ -221,4 +221,5 @@ def test_a_chip_of_crossbreds_that_lacks_markers_at_random_passes(tmp_path):
     calls = sum(random.binomial(1, random.beta(4 * p, 4 - 4 * p), (700, SITES)) for _ in range(2))
     herd = write(replace(people(700), calls=calls).take(columns=kept), tmp_path / "herd.bed")
     others = write(replace(people(60), calls=random.binomial(2, p, (60, SITES))), tmp_path / "others.bed")
-    assert open_inputs(herd, others, align=True)[0].markers == kept.sum()
+    for absent in None, "ref":
+        assert open_inputs(herd, others, align=True, absent=absent)[0].markers == kept.sum()

@@ -150,7 +150,7 @@ def settle_sites(
         return a, b, found
     turned = replace(found, a_columns=found.b_columns, b_columns=found.a_columns)
     sides = (a, b, found), (b, a, turned)
-    lacking = [_lacks_sites(*each, reading) and not _is_typed_herd(*each, reading) for each in sides]
+    lacking = [_lacks_sites(*each, reading) and not _is_typed_herd(*each) for each in sides]
     if not (a.labels.names_counted_alleles and b.labels.names_counted_alleles):
         for each in compress(sides, lacking):
             _refuse_without_reference(*each)
@@ -180,10 +180,10 @@ def _lacks_sites(side: Source, other: Source, found: Alignment, reading: Reading
     )
 
 
-def _is_typed_herd(side: Source, other: Source, found: Alignment, reading: Reading) -> bool:
+def _is_typed_herd(side: Source, other: Source, found: Alignment) -> bool:
     """Crossbreds and half-sibs have a family's excess of 0/1 calls, but their chips lack sites at random."""
     least = SMALL_STUDY if side.labels.names_counted_alleles else FEW
-    if is_from_caller(side) or side.samples <= least or _meaning(side, reading):
+    if is_from_caller(side) or side.samples <= least or _recorded(side):
         return False
     return len(found.b_columns) < other.markers and variant_sites.lacks_sites_at_random(other, found)
 
