@@ -223,3 +223,12 @@ def test_a_chip_of_crossbreds_that_lacks_markers_at_random_passes(tmp_path):
     others = write(replace(people(60), calls=random.binomial(2, p, (60, SITES))), tmp_path / "others.bed")
     for absent in None, "ref":
         assert open_inputs(herd, others, align=True, absent=absent)[0].markers == kept.sum()
+
+
+@open_bug("N1315")
+def test_a_joint_file_of_sixty_inbred_lines_is_filled_beside_fewer(tmp_path):
+    sides = [people(60), people(8, seed=2)]
+    sides = [replace(side, calls=2 * (side.calls > 0)) for side in sides]
+    paths = [write(variant_sites(side), tmp_path / f"{at}.vcf") for at, side in enumerate(sides)]
+    if "dropped_unshared" in open_inputs(*paths, align=True, absent="ref")[1].report:
+        raise BugShows
