@@ -15,4 +15,4 @@ def test_a_stored_frame_that_counts_the_other_allele_is_refused_at_submission(cl
         for first in map(client.upload, (write(data.take(slice(60)), tmp_path / "a.vcf"), frame[:60])):
             with pytest.raises(Refused, match="count opposite alleles"):
                 client.kinship(first, opposite, min=0.4)
-            assert len(client.kinship(first, same, min=0.4).result()) == 1
+            assert len(client.kinship(first, same, min=0.4).result().to_pandas()) == 1
