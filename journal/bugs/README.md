@@ -18,12 +18,14 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1200 | [Without `--tls`, a relay at a stopped ledger's port can read and change what coordinators ask](N1200-the-bundled-ledger-speaks-no-tls.md) | a reviewing model |
 | N1201 | [After a power cut, a replicated ledger, or a store of four or more nodes, waits for every node](N1201-a-larger-store-waits-for-every-node.md) | a reviewing model |
 | N1202 | [Whoever takes over a worker can read and delete the whole store, and run code on the other workers](N1202-a-worker-holds-the-stores-key.md) | a reviewing model |
-| R30 | [An earlier client is not refused, and keeps its wrong answers](R30-an-old-client-keeps-its-wrong-answers.md) | a testing model |
 | R33 | [With TLS, a 16 x 16 job can take minutes if all its spares are frozen and many workers share a core](R33-a-wide-code-under-tls.md) | the suite |
 | N1345 | [PC-Relate distorts the kinships of people who have markers that nearly all of their ancestry's training samples lack](N1345-markers-that-an-ancestry-lacks.md) | simulation |
 | N1380 | [After a power cut, two nodes of the replicated ledger wait for the third, or for an empty one in its place](N1380-two-ledger-nodes-wait-for-the-third.md) | a testing model |
 | N1424 | [One stalled worker can make a job of a fraction of a second take 44% longer](N1424-a-stall-costs-a-short-job-over-a-quarter.md) | a reviewing model |
 | R1425 | [A worker that is down now and then still gets a request about a chunk](R1425-a-worker-that-is-down-gets-requests-for-chunks.md) | a testing model |
+| N1311 | [Without `--absent ref`, a person who was cut out of a small joint VCF can get too low kinships under `--align`](N1311-a-person-cut-out-of-a-larger-file.md) | a testing model |
+| N1312 | [An earlier client keeps those wrong answers that the service cannot see, until it is upgraded](N1312-an-old-client-keeps-some-wrong-answers.md) | a testing model |
+| N1315 | [A joint VCF of over 20 lines without any heterozygous call may not be filled by `--absent ref`, so NSNP is too low and IBS0 is off](N1315-many-inbred-lines-are-not-filled.md) | a testing model |
 
 ## Settled
 
@@ -574,3 +576,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1464 | [An erasure is confirmed on a bucket with versions while that throttles](N1464-an-erasure-passes-while-s3-throttles.md) | a testing model |
 | N1385 | [A filter of a sound cohort keeps giving the view that has rotted](N1385-a-filter-finds-its-rotten-view-again.md) | a testing model |
 | N1423 | [On a rotten cohort a PCA never ends, and other requests blame the coordinator](N1423-requests-on-a-rotten-cohort-do-not-end.md) | a testing model |
+| N1309 | [`Client.kinship` and the web page lose every relative if a stored frame counts the other allele](N1309-the-service-believes-opposite-alleles.md) | a testing model |
+| N1310 | [A person who was cut out of her trio's VCF passes `--align`, and loses a third-degree relative](N1310-a-person-cut-out-of-a-trio.md) | a testing model |
+| N1313 | [`--absent ref` takes inbred lines for a filtered panel](N1313-inbred-lines-seem-filtered.md) | a testing model |
+| N1314 | [`--align` refuses a large typed `.bed` of crossbreds or half-sibs](N1314-typed-herds-are-refused.md) | a testing model |
