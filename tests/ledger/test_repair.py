@@ -1,5 +1,6 @@
 """Which cohorts a lost tile is computed from. All cohorts here have the same contents."""
 
+import asyncio
 from unittest.mock import AsyncMock, Mock
 
 import pytest
@@ -9,8 +10,10 @@ from kinmul.coordinator.results.examiner import Examiner
 from kinmul.errors import Unavailable
 from kinmul.ledger import Ledger
 from kinmul.ledger.records.ownership import JobProgress
+from kinmul.ops import doctor
 from kinmul.store.client import GivenUp
 from tests.ledger.desk import TILES, Desk, job_request
+from tests.open_bugs.marker import BugShows, open_bug
 
 
 async def orphaned_table(desk: Desk) -> str:
@@ -93,3 +96,11 @@ async def test_a_tile_that_is_out_of_reach_is_computed_again_if_it_can_be_but_ne
     assert (await ledger.jobs.get("ann", job_id)).error is None
     await desk.cohort()
     assert (await maintenance.examine(service, placed, 0)).outcome == "repairing"
+
+
+@open_bug("N1502")
+async def test_the_doctor_names_a_result_that_cannot_be_repaired(desk: Desk, ledger: Ledger):
+    job_id, config = await orphaned_table(desk), desk.server.config
+    assert "is lost" in await report(ledger, job_id, 0)
+    if job_id not in await asyncio.to_thread(lambda: str([*doctor._cohorts(config), *doctor._scrub(config)])):
+        raise BugShows
