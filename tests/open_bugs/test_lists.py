@@ -30,10 +30,11 @@ def test_the_journal_lists_the_open_bugs_as_open():
 
 
 def test_each_that_has_been_shown_has_a_line_in_the_readme_and_an_expected_failure():
-    shown = {name for name in OPEN if not name.startswith("R") or name[:3] in ("R20", "R33")}
-    assert shown <= linked((ROOT / "README.md").read_text())
+    assert linked((ROOT / "README.md").read_text()) >= OPEN
     tests = "".join(path.read_text() for path in ROOT.glob("tests/**/test_*.py"))
-    assert set(re.findall(r'open_bug\("(\w+)"\)', tests)) == {name.partition("-")[0] for name in shown}
+    numbers = {name.partition("-")[0] for name in OPEN}
+    shown = {number for number in numbers if not number.startswith("R")}
+    assert shown <= set(re.findall(r'open_bug\("(\w+)"\)', tests)) <= numbers
 
 
 def test_an_expected_failure_fails_if_its_set_up_is_broken_or_its_bug_has_gone(tmp_path):
