@@ -40,10 +40,12 @@ class Workers:
     def __init__(self) -> None:
         self.calls: Counter[str] = Counter()
         self.held: dict[str, asyncio.Future[Report]] = {}
+        self.told: dict[str, Assignment] = {}
 
     async def call(self, actor, method, payload, hold_s) -> bytes:
         self.calls[actor] += 1
-        if not msgspec.msgpack.decode(payload, type=Assignment).hold_s:
+        self.told[actor] = msgspec.msgpack.decode(payload, type=Assignment)
+        if not self.told[actor].hold_s:
             return msgspec.msgpack.encode(Report())
         self.held[actor] = asyncio.get_running_loop().create_future()
         return msgspec.msgpack.encode(await self.held[actor])
@@ -101,6 +103,20 @@ async def test_a_worker_that_another_misses_is_called_and_avoided_until_it_answe
     held.set_result(Report())
     await settle()
     assert not any(each.slow for each in workers.views())
+
+
+@pytest.mark.parametrize("size", [8, 1000])
+async def test_idle_workers_hear_who_is_down_and_a_large_pool_without_further_calls(size):
+    workers = pool.Pool("one", Mock(call=(engine := Workers()).call), 1e8)
+    workers.set_members(member(number, "machine") for number in range(size))
+    workers.tick()
+    await settle()
+    engine.held["worker-2"].set_exception(Unavailable("it was killed"))
+    engine.held["worker-1"].set_result(Report())
+    await settle()
+    informed = {name for name, told in engine.told.items() if told.down == ("worker-2",)} - {"worker-2"}
+    assert informed == ({"worker-1"} if size > 8 else engine.told.keys() - {"worker-2"})
+    workers.set_members([])
 
 
 async def test_jobs_and_fetches_stop_counting_on_a_silent_worker_while_it_is_still_live(thousand):

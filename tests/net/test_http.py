@@ -209,3 +209,30 @@ async def test_a_frozen_peer_is_given_up_and_remembered():
             with pytest.raises(Unavailable):
                 await ours.piece(peer, TAG, 0.1)
             assert ours.is_cooling(peer)
+
+
+@pytest.mark.parametrize("ending", ["cancelled", "idle"])
+async def test_a_connection_to_a_frozen_peer_ends_without_another_byte(monkeypatch, ending):
+    """The peer's end stops reading TLS after the request, as a frozen process would."""
+
+    def serve(server):
+        with tls.pool_context(DEFAULT, server=True).wrap_socket(server.accept()[0], server_side=True) as peer:
+            peer.recv(4096)
+            if ending == "idle":
+                peer.sendall(b"HTTP/1.1 204 No Content\r\n\r\n")
+            return socket.socket(fileno=os.dup(peer.fileno()))
+
+    def left_in(connection):
+        with connection, contextlib.suppress(ConnectionResetError):
+            connection.settimeout(60)
+            return connection.recv(4096)
+
+    monkeypatch.setattr(http, "IDLE_S", 0.1)
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        async with asking(DEFAULT) as client:
+            request = asyncio.create_task(get(client, server.getsockname()[1]))
+            connection = await asyncio.to_thread(serve, server)
+            if ending == "cancelled":
+                request.cancel()
+            await asyncio.gather(request, return_exceptions=True)
+            assert not await asyncio.to_thread(left_in, connection)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from collections import Counter
 
 import pytest
@@ -14,7 +15,7 @@ from kinmul.planning.plan import CohortFacts
 from kinmul.pool.spreading import Homes
 from kinmul.protocol.tasks import Address
 from kinmul.worker import peers
-from kinmul.worker.inputs import neighbours
+from kinmul.worker.inputs import fetching, neighbours
 from kinmul.worker.inputs import rows as inputs
 from kinmul.worker.inputs.cache import DiskCache
 from kinmul.worker.inputs.fetching import Fetcher
@@ -121,6 +122,40 @@ async def test_a_frozen_home_is_found_out_once(stack):
     others.chunks.hedge_delay_s = 2  # only a backup that is prompt shows whose fault the delay was
     assert await fetch(stack, frozen, sound, times=2, others=others) == {CHUNK}
     assert len(asked) == 1
+
+
+async def test_a_peer_that_is_down_is_asked_only_if_nobody_else_delivers(stack, monkeypatch):
+    async def cut_off(*_):
+        asked_at.append(time.monotonic())
+        return await sound()
+
+    monkeypatch.setattr(fetching, "SPARED_S", 1)
+    others, asked_at, began = connect(stack), [], time.monotonic()
+    others.down, route = frozenset({"home"}), (await serve(stack, "home", cut_off),)
+    found = await Fetcher(others, SilentStore(route)).fetch("cohort", chunks.digest(CHUNK), route)
+    assert found.packed == CHUNK and min(asked_at) >= began + 1
+
+
+async def test_a_peer_that_is_down_is_not_asked_whether_it_has_kept_a_chunk(stack):
+    others, store, asked = connect(stack), Store(1), []
+    others.down, peer = frozenset({"near"}), await serve(stack, "near", never, asked.append)
+    others.chunks.hedge_delay_s = 60  # so that its answer would be waited for
+    await Fetcher(others, store, lambda _: (peer,)).fetch("cohort", chunks.digest(store.parts[0]), ())
+    assert not asked
+
+
+async def test_a_home_is_offered_nothing_while_it_is_down(stack):
+    async def holder(*request):
+        offered.append(request)
+
+    others, offered = connect(stack), []
+    others.down, home = frozenset({"home"}), await serve(stack, "home", holder)
+    assert not await others.offer(home, "cohort", chunks.digest(CHUNK)) and not offered
+    others.down = frozenset()
+    async with asyncio.timeout(60):  # an offer has little time, so a busy machine may need several
+        while not await others.offer(home, "cohort", chunks.digest(CHUNK)):
+            await asyncio.sleep(0.1)
+    assert offered
 
 
 class Store:

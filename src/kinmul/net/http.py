@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 import aiohttp
 from aiohttp import typedefs, web
+from aiohttp.client_proto import ResponseHandler
 from yarl import URL
 
 from kinmul.net.listener import Listener
@@ -137,6 +138,12 @@ async def send(request: web.Request, reply: Reply) -> web.StreamResponse:
     return response
 
 
+class _AbortedOnClose(ResponseHandler):
+    """Closing TLS in good order sends a frozen peer one more message, and keeps the socket for 30 s."""
+
+    close = ResponseHandler.abort
+
+
 class HttpClient:
     """Connections to the pool's workers, opened when first needed."""
 
@@ -155,6 +162,7 @@ class HttpClient:
             keepalive_timeout=IDLE_S,
             ssl=self._tls or True,
         )
+        connector._factory = partial(_AbortedOnClose, loop=asyncio.get_running_loop())  # it has no option
         return aiohttp.ClientSession(
             connector=connector, cookie_jar=aiohttp.DummyCookieJar(), read_bufsize=SLICE
         )

@@ -323,7 +323,8 @@ class Pool:
         session.releases.clear()
         pool = self._membership.changes_since(session.pool_version)
         absent = self._list_shunned(now) if jobs else ()
-        return Assignment(self._run_id, session.sequence, hold_s, jobs, releases, pool=pool, absent=absent)
+        down = tuple(itertools.islice(self._absent, MOST_ABSENT))  # an idle worker passes chunks on too
+        return Assignment(self._run_id, session.sequence, hold_s, jobs, releases, pool, absent, down)
 
     async def _exchange(self, session: WorkerSession) -> None:
         tenants = tuple(session.tenants.values())
@@ -425,6 +426,13 @@ class Pool:
             log.info("%s is %s", member.name, "live" if live else "not live")
             for tenant in list(session.tenants.values()):
                 tenant.worker_changed(member.name, up=live, for_good=banned)
+            if not session.answering:
+                self._announce_absence()
+
+    def _announce_absence(self) -> None:
+        """A large pool hears of it with the calls that are due anyway, since it always has some absences."""
+        for name in self._live if self._hold_s == SHORTEST_HOLD_S else ():
+            self.send(name)
 
     def _set_live(self, session: WorkerSession, live: bool) -> None:
         session.live, self._census, self._live_names = live, None, None

@@ -182,6 +182,7 @@ class Assignment(Message, frozen=True):
     releases: tuple[Release, ...] = ()  # if these are lost, the tiles go when the whole table is archived
     pool: bytes = b""  # encoded `PoolChanges`, if this worker's list is behind; it decides chunks' homes
     absent: tuple[Address, ...] = ()  # workers that are down or unwell, which are asked last for inputs
+    down: tuple[str, ...] = ()  # the names of those that do not answer, which are spared such requests
 
 
 class Load(Message, frozen=True):

@@ -24,7 +24,6 @@ import asyncio
 import contextlib
 import time
 from collections.abc import Awaitable, Callable, Sequence
-from functools import partial
 from http import HTTPStatus
 
 import msgspec
@@ -90,6 +89,7 @@ class Peers:
 
     def __init__(self, client: http.HttpClient, for_pieces: http.HttpClient | None = None) -> None:
         self._client = client
+        self.down: frozenset[str] = frozenset()  # the names of those that answer no coordinator
         # One frozen peer can hold up every chunk on its way, so the bucket covers two tasks' transfers.
         # Fetches must not queue: two workers might each wait for a chunk that is in the other's queue.
         self.chunks = Policy(
@@ -164,7 +164,12 @@ class Peers:
 
     async def offer(self, home: Address, cohort: str, digest: str) -> bool:
         """Tells a home of a new chunk to fetch it. False if it may not have heard."""
-        send = partial(self._client.request, method="POST", target=f"/chunks/{cohort}/{digest}")
+
+        async def send(attempt: Attempt) -> http.Reply:
+            if home.name in self.down:
+                raise Declined("it is down")
+            return await self._client.request(attempt, "POST", f"/chunks/{cohort}/{digest}")
+
         try:
             reply = await self._offers.call([endpoint(home)], send, timeout_s=OFFER_S)
         except Unavailable:

@@ -82,6 +82,7 @@ class Caller:
     told: Report = field(default_factory=Report)  # the last that it was sent
     news: asyncio.Event = field(default_factory=asyncio.Event)
     pool: MembershipCopy = field(default_factory=MembershipCopy)
+    down: frozenset[str] = frozenset()  # the workers that do not answer it
 
     def report_now(self) -> None:
         self.report_by = 0
@@ -226,6 +227,8 @@ class Worker:
         news = caller.news = asyncio.Event()
         for peer in assignment.absent:
             self._equipment.peers.cool_down(peer)
+        caller.down = frozenset(assignment.down)
+        self._equipment.peers.down = caller.down.intersection(*(each.down for each in self._callers.values()))
         needs_plan = tuple(
             each.job for each in assignment.jobs if not self._apply(assignment.coordinator, each)
         )

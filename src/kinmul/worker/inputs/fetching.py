@@ -16,6 +16,7 @@ from kinmul.worker.peers import COMING_S, Peers, endpoint
 
 COMING_FOR_S = 5.0  # a peer that has said for this long that the chunk is coming counts as late
 SILENCE_S = 3.0  # a silent peer is passed after this long, even if the budget allows no backup
+SPARED_S = 10.0  # then a peer that is down is asked too, as it may be cut off only from the coordinators
 LIKELIEST = 6  # of the workers that may have kept a chunk. The others are asked only if these have not
 TIMEOUT_S = 3600.0  # every source gives up by itself long before
 
@@ -29,10 +30,13 @@ class Fetcher:
 
     async def fetch(self, cohort: str, digest: str, route: Route) -> chunks.Chunk:
         """Asks the next on the route, and last the store, whenever the one before fails or is late."""
+        spared_until = time.monotonic() + SPARED_S
 
         async def send(attempt: Attempt) -> chunks.Chunk:
             if attempt.slot == len(route):
                 return await self._kept(cohort, digest, route) or await self._from_store(cohort, digest)
+            if route[attempt.slot].name in self._peers.down and attempt.began < spared_until:
+                raise Unreachable("it is down")
             return await self._from_peer(attempt, cohort, digest)
 
         return await self._peers.chunks.call([*map(endpoint, route), "the store"], send, timeout_s=TIMEOUT_S)
@@ -49,7 +53,8 @@ class Fetcher:
 
     async def _kept(self, cohort: str, digest: str, asked: Route) -> chunks.Chunk | None:
         """From a worker that has it already. None is waited for, since it may be waiting for this one."""
-        near = [each for each in self._near(digest) if not (each in asked or self._peers.is_cooling(each))]
+        up = (each for each in self._near(digest) if each.name not in self._peers.down)
+        near = [each for each in up if not (each in asked or self._peers.is_cooling(each))]
         for some in near[:LIKELIEST], near[LIKELIEST:]:
             if keeper := await self._keeper(some, digest):
                 with contextlib.suppress(Unreachable):
