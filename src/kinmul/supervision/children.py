@@ -106,13 +106,6 @@ class Children:
         killed. Its own session keeps a terminal's Ctrl-C away, so that children stop in our order.
         """
         log = self._logs / f"{name}.log"
-        parent = os.getpid()
-
-        def die_with_parent() -> None:
-            _prctl(_PR_SET_PDEATHSIG, int(death_signal or 0), 0, 0, 0)
-            if os.getppid() != parent:
-                os._exit(1)
-
         with log.open("ab") as output:
             process = subprocess.Popen(
                 argv,
@@ -123,7 +116,7 @@ class Children:
                 stderr=output,
                 start_new_session=True,
                 pass_fds=pass_fds,
-                preexec_fn=die_with_parent,
+                preexec_fn=dying_with_parent(death_signal),
             )
         self._children.append(Child(name, process, log, stop_signal, grace_s))
         return self._children[-1]
@@ -183,6 +176,18 @@ class Children:
                 child = own.pop(ended.si_pid, None)
                 if child is None or child.alive:
                     os.waitpid(ended.si_pid, 0)
+
+
+def dying_with_parent(death_signal: signal.Signals | None = signal.SIGKILL) -> Callable[[], None]:
+    """A `preexec_fn` for a child that gets this signal when the calling thread ends."""
+    parent = os.getpid()
+
+    def prepare() -> None:
+        _prctl(_PR_SET_PDEATHSIG, int(death_signal or 0), 0, 0, 0)
+        if os.getppid() != parent:
+            os._exit(1)
+
+    return prepare
 
 
 def tail(log: Path, size: int = 2000) -> str:

@@ -25,8 +25,11 @@ log = logging.getLogger(__name__)
 _RETRY_S = 0.5
 
 
-async def archive(config: Config, folders: Sequence[Path], *, until: float, stalled_s: float) -> None:
-    """Gives up at the monotonic time `until`, or once the store has taken no tile for `stalled_s`."""
+async def archive(config: Config, folders: Sequence[Path], *, until: float, stalled_s: float) -> bool:
+    """True if the store has them all.
+
+    It gives up at the monotonic time `until`, or once the store has taken no tile for `stalled_s`.
+    """
     store = Store(config)
     held = [TileFiles(folder, config.worker.tile_bytes) for folder in folders]
     copiers = {files: Copier(files, store) for files in held}
@@ -48,9 +51,10 @@ async def archive(config: Config, folders: Sequence[Path], *, until: float, stal
         async with asyncio.timeout(patience_s()) as timeout:
             if tiles and await _is_foreign(store):
                 log.error("The bucket is another cluster's, so the tiles stay on this node's disk.")
-                return
+                return False
             await asyncio.gather(*(stream(timeout) for _ in range(AT_ONCE)))
     log.info("Of the %d tiles on this node's disk, the store has %d.", len(tiles), archived)
+    return archived == len(tiles)
 
 
 async def _is_foreign(store: Store) -> bool:

@@ -70,7 +70,8 @@ def last_tiles(setup: Setup) -> None:
     logging.basicConfig(format="%(message)s")  # the supervisor logs it
     logging.getLogger("kinmul").setLevel(logging.INFO)
     stalled_s = _STALLED_UNDER_UP_S if setup.node in setup.config.nodes else _STALLED_S
-    uvloop.run(archive(setup.config, tile_folders(setup), until=setup.until, stalled_s=stalled_s))
+    if not uvloop.run(archive(setup.config, tile_folders(setup), until=setup.until, stalled_s=stalled_s)):
+        sys.exit(1)
 
 
 def _collect_rarely() -> None:

@@ -23,7 +23,7 @@ from kinmul.net import tls
 from kinmul.ops import layout
 from kinmul.ops.admin import admin_client
 from kinmul.supervision import logs
-from kinmul.supervision.children import KEEP_FREED_MEMORY, Child, Children, NodeFailed
+from kinmul.supervision.children import KEEP_FREED_MEMORY, Child, Children, NodeFailed, dying_with_parent
 
 log = logging.getLogger(__name__)
 
@@ -109,13 +109,22 @@ def start_program(children: Children, program: str, setup: Setup) -> Child:
     return children.start(name, argv, env=_environment(name, setup), grace_s=grace_s)
 
 
-def run_program(program: str, setup: Setup) -> str:
-    """Returns what it has said. Nothing is written, so the disk may be full."""
+def run_program(program: str, setup: Setup) -> None:
+    """Logs what it has said. It needs no file, so the disk may be full."""
     env, given = os.environ | _BLAS | {SETUP_VARIABLE: "/dev/stdin"}, msgspec.json.encode(setup)
     done = subprocess.run(
-        [*_PROGRAMS, program], input=given, env=env, stderr=subprocess.PIPE, start_new_session=True
+        [*_PROGRAMS, program],
+        input=given,
+        env=env,
+        stderr=subprocess.PIPE,
+        start_new_session=True,
+        preexec_fn=dying_with_parent(),
     )
-    return done.stderr.decode(errors="replace").strip()
+    said = done.stderr.decode(errors="replace").strip()
+    if done.returncode:
+        log.error("%s exited with %d: %s", program, done.returncode, said)
+    else:
+        log.info("%s", said)
 
 
 def leaving_s(config: Config) -> float:

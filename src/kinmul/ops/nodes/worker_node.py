@@ -123,7 +123,7 @@ class _Supervisor:
         """In a process of its own, since kinmul may have been upgraded under this one."""
         if tile_folders(self._setup):
             signal.signal(signal.SIGTERM, signal.SIG_IGN)  # which it inherits; Slurm may signal it too
-            log.info("%s", ray_node.run_program("last_tiles", replace(self._setup, until=until)))
+            ray_node.run_program("last_tiles", replace(self._setup, until=until))
 
     def _stay_joined(self) -> None:
         while True:
