@@ -112,18 +112,22 @@ async def test_a_machine_whose_vouchers_are_wrong_does_not_stop_a_job_on_two(cod
     assert set(job.quarantined) <= faulty
 
 
-async def test_a_checker_that_spoils_vouchers_does_not_stop_a_job_on_two_machines():
-    job = await run(lambda checker, _: checker == "w1", misvouch, pool(2))
+@pytest.mark.parametrize("code", CODES)
+@pytest.mark.parametrize(("per_machine", "machine"), [(1, 0), (1, 1), (2, 0), (3, 0)])
+async def test_a_checker_that_spoils_vouchers_does_not_stop_a_job_on_two_machines(code, per_machine, machine):
+    views = pool(2 * per_machine, per_machine=per_machine)
+    faulty = {view.name for view in views[machine * per_machine :][:per_machine]}
+    job = await run(lambda checker, _: checker in faulty, misvouch, views, CODES[code])
     assert not job.quarantined
 
 
-async def test_a_textbook_job_that_needs_that_checker_says_so_and_stops_making_its_tiles_again():
+async def test_a_textbook_job_whose_checkers_all_spoil_says_so_and_stops_making_its_tiles_again():
     spoiled = []
 
     def spoil(outcome, *_):
         spoiled.append(outcome)
         return misvouch(outcome)
 
-    job = await run(lambda checker, _: checker == "w1", spoil, pool(2), CODES["textbook"], ends=False)
+    job = await run(lambda *_: True, spoil, pool(2), CODES["textbook"], ends=False)
     assert "another machine" in job.waiting_for and not job.quarantined
     assert len(spoiled) < 20 * len(job.plan.tiles)

@@ -8,7 +8,6 @@ from kinmul.errors import Refused
 from kinmul.planning import planner
 from kinmul.planning.plan import Request
 from kinmul.scheduling import fairness
-from tests.coordinator import test_vouchers
 from tests.ledger.conftest import desk, server  # noqa: F401
 from tests.open_bugs.marker import BugShows, open_bug
 from tests.scheduling import examples
@@ -33,16 +32,6 @@ def test_a_tiny_job_passes_a_medium_one_although_its_researcher_has_had_too_many
 def test_a_tiny_job_passes_one_that_has_run_for_a_hundred_times_its_forecast():
     running = fairness.rank(0, MEDIUM, [], RATE), MEDIUM
     if fairness.rank(100, TINY, [], RATE, running) > running[0]:
-        raise BugShows
-
-
-@open_bug("N1133")
-async def test_a_textbook_job_ends_on_two_machines_of_which_one_spoils_its_reports():
-    code = test_vouchers.CODES["textbook"]
-    job = await test_vouchers.run(
-        lambda name, _: name == "w1", test_vouchers.misvouch, pool(2), code, ends=False
-    )
-    if not job.finished:
         raise BugShows
 
 

@@ -1,6 +1,7 @@
 """What follows from the outcome of a decode, a check or an audit."""
 
 from collections import defaultdict
+from itertools import chain, product
 
 from msgspec.structs import replace
 
@@ -10,6 +11,7 @@ from kinmul.scheduling.health import Health
 from kinmul.scheduling.policies.links import Links
 from kinmul.scheduling.policies.tiles import Tiles
 from kinmul.scheduling.state import (
+    STRIKES,
     Candidate,
     JobState,
     Run,
@@ -28,6 +30,7 @@ Culprits = tuple[tuple[Slot, str], ...]  # who, and what they did
 MISHEARD = 3
 # A tile that has been spoiled so often is made again only after a pause: every role has been tried by then.
 MOST_SPOILED, SPOILED_REST_S = 8, 5.0
+SPOILED_UNTIL_SOLO = 4  # after which one of two machines makes a textbook code's whole stripe
 
 
 class Judging:
@@ -104,15 +107,35 @@ class Judging:
             self._state.strike(source)
             if fault.kind == "spoiled":
                 self._complain(candidate.verdicts.domain(run.slot), source.slot, fault.detail)
-                self._spoiled(tile, run.slot)
+                self._spoiled(run.stripe, tile, run.slot)
             elif fault.kind == "silent" and source.slot.state is SlotState.PROMPT:
                 source.slot.state = SlotState.LAGGING
 
-    def _spoiled(self, tile: Tile, reader: Slot) -> None:
+    def _spoiled(self, stripe: Stripe, tile: Tile, reader: Slot) -> None:
         tile.spoiled += 1
+        if SPOILED_UNTIL_SOLO <= tile.spoiled < MOST_SPOILED and not self._state.plan.systematic:
+            self._leave_to(stripe, reader)
         if tile.spoiled >= MOST_SPOILED:
             reader.resting_until = max(reader.resting_until, self._state.now + SPOILED_REST_S)
             self._state.obstacle = f"a worker on another machine, since tile {tile.index} is always spoiled"
+
+    def _leave_to(self, stripe: Stripe, reader: Slot) -> None:
+        """On two machines, the reader's makes all replies and decodes them, so the other's check suffices.
+
+        A tile from replies of both needs a check by each, and then no change of roles avoids the fault.
+        """
+        state, own = self._state, self._state.domain(reader)
+        others = [slot for slot in state.slots if slot.up and state.domain(slot) != own]
+        is_disputed = any(tile.state is TileState.DISPUTED for tile in stripe.tiles.values())
+        if is_disputed or len(set(map(state.domain, [*others, *state.reserve])) - {own}) != 1:
+            return
+        decodes = [each.maker for tile in stripe.tiles.values() for each in tile.candidates]
+        for run in [*decodes, *chain(*stripe.replies.values())]:
+            if any(state.domain(each.slot) != own for each in (run, *run.needs)):
+                state.drop(run)
+        stripe.strikes.clear()
+        for kind, slot, _ in product((Multiply, Decode), others, range(STRIKES)):
+            state.strike_at(stripe, kind, slot)
 
     def _complain(self, domain: str, source: Slot, flaw: str) -> None:
         """A wrong tag or checksum may be the reader's own fault, so two machines must have seen one.
@@ -190,7 +213,7 @@ class Judging:
         state.drop(maker, "lost")
         state.strike(maker)
         state.strike_at(maker.stripe, Check, checker)
-        self._spoiled(tile, checker)
+        self._spoiled(maker.stripe, tile, checker)
 
     def _culprits(self, tile: Tile, candidate: Candidate, outcome: Outcome) -> Culprits:
         maker = candidate.maker
