@@ -1,10 +1,15 @@
 """What the ledger tells of a researcher's earlier jobs, from which the next one's rank is made."""
 
+from types import SimpleNamespace
+from unittest.mock import Mock
+
 import pytest
 
+from kinmul.coordinator import admission
 from kinmul.ledger import Ledger
 from kinmul.ledger.records.jobs import SUMMED_JOBS
 from kinmul.ledger.records.ownership import JobProgress
+from kinmul.scheduling import fairness
 from tests.ledger.desk import TILES, Desk
 
 
@@ -38,3 +43,21 @@ async def test_the_work_that_has_passed_is_given_in_full_or_not_at_all(desk: Des
             assert (await ledger.jobs.precedents("ann", None, [])).served_work == 2560 * count
         await ledger.ownership.commit(await run(desk, "ann", 10), 1, TILES, JobProgress(), finished=True)
     assert (await ledger.jobs.precedents("ann", None, [])).served_work is None
+
+
+@pytest.mark.parametrize("is_ahead", [True, False], ids=["a batch carried the clock ahead", "it did not"])
+async def test_after_many_jobs_the_next_pays_for_all_of_them_and_for_no_others(
+    desk: Desk, ledger: Ledger, monkeypatch: pytest.MonkeyPatch, is_ahead: bool
+):
+    """N1132. Each job has 2,560 multiply-adds."""
+    now, rate, count = 1e6, 1e9, SUMMED_JOBS + 10
+    monkeypatch.setattr(admission, "time", SimpleNamespace(time=lambda: now))
+    await run(desk, "admin", 100)
+    for _ in range(count):
+        job = await run(desk, "ann", now + 4000 if is_ahead else 10)
+        await ledger.ownership.commit(job, 1, TILES, JobProgress(), finished=True)
+    await ledger.jobs.delete("ann", job)
+    before, jobs = await ledger.jobs.precedents("ann", None, []), Mock(wraps=ledger.jobs)
+    wait_s = await admission._rank(jobs, "ann", before, 2560, rate) - now
+    assert wait_s == pytest.approx((1 + count * is_ahead) * 2560 * fairness.RESEARCHERS / rate, rel=1e-4)
+    assert jobs.served_work.called == is_ahead

@@ -7,7 +7,7 @@ import operator
 import time
 from bisect import bisect
 from dataclasses import dataclass, replace
-from functools import cached_property
+from functools import cached_property, partial
 
 import msgspec
 import numpy as np
@@ -27,7 +27,16 @@ from kinmul.data.chunks import compress, digest
 from kinmul.errors import Refused, Unavailable
 from kinmul.integrity import bucket
 from kinmul.ledger.records.cohorts import CohortRecord, PackedLabels
-from kinmul.ledger.records.jobs import JobRecord, JobRequest, StoredTable, Work, key_spent, too_many
+from kinmul.ledger.records.jobs import (
+    JobRecord,
+    JobRequest,
+    Jobs,
+    Precedents,
+    StoredTable,
+    Work,
+    key_spent,
+    too_many,
+)
 from kinmul.planning import growth
 from kinmul.planning.census import Census
 from kinmul.planning.costs import Forecast, predict, tile_count
@@ -212,21 +221,23 @@ async def _admit(service: Service, resolved: ResolvedSubmission) -> JobRecord:
         size_class=bisect(SIZE_CLASSES_S, cost.effort / rate),
         forecast_s=cost.cold_seconds,
         bearable_losses=service.runner.bearable_losses,
-        rank=fairness.rank(
-            time.time(),
-            cost.effort,
-            before.unfinished,
-            rate,
-            before.in_service,
-            before.served,
-            before.served_work,
-        ),
+        rank=await _rank(jobs, resolved.user, before, cost.effort, rate),
     )
     job = await jobs.accept(resolved.job_request, work)
     service.runner.wake()
     service.plans.accepted()
     log.info("accepted: p=%d q=%d on %d workers", plan.p, plan.q, plan.workers, extra={"job": job.id})
     return job
+
+
+async def _rank(jobs: Jobs, user: str, before: Precedents, effort: float, rate: float) -> float:
+    """A long row of the user's jobs is added up only if their sum could change the rank."""
+    rank = partial(
+        fairness.rank, time.time(), effort, before.unfinished, rate, before.in_service, before.served
+    )
+    if before.served_work is None and rank(0) < rank(None):
+        return rank(await jobs.served_work(user))
+    return rank(before.served_work)
 
 
 async def _require_upgraded(service: Service, pool: Census, protocol: int) -> None:

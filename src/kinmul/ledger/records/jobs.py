@@ -178,29 +178,35 @@ _REUSABLE = """
 """
 
 
-SUMMED_JOBS = 200  # of a user's, and as many deleted ones. It bounds the rows that a submission reads
+SUMMED_JOBS = 200  # of a user's, and as many deleted ones. It bounds the rows that `precedents` reads
+MOST_SUMMED_JOBS = 50_000  # likewise for `served_work`, which only a submission that needs it calls
 
 
-def _latest_own(deleted: str) -> str:
-    """The user's jobs that may have passed one which still runs. Deleted ones have an index of their own."""
-    return f"""(SELECT rank, work, state, accepted_at FROM jobs WHERE user_name = %(user)s AND {deleted}
-        AND accepted_at > (SELECT min(accepted_at) FROM running)
-        ORDER BY accepted_at DESC LIMIT {SUMMED_JOBS})"""
+def _running_and_own(limit: int) -> str:
+    """`own` are the user's jobs that may have passed a running one. Deleted ones have their own index."""
+    kept, deleted = (
+        f"""(SELECT rank, work, state, accepted_at FROM jobs WHERE user_name = %(user)s AND {which}
+            AND accepted_at > (SELECT min(accepted_at) FROM running)
+            ORDER BY accepted_at DESC LIMIT {limit})"""
+        for which in ("NOT deleted", "deleted")
+    )
+    return f"""WITH running AS MATERIALIZED (
+        SELECT rank, work, accepted_at FROM jobs
+        WHERE active AND state = 'running' AND NOT computed AND waits_for_bytes IS NULL),
+    own AS ({kept} UNION ALL {deleted})"""
 
+
+_SERVED_WORK = "SELECT coalesce(sum(work) FILTER (WHERE state = 'done'), 0)::float8 AS work FROM own"
 
 # A popular table has thousands of jobs, so only the newest few with each content are looked at.
 _PRECEDENTS = f"""
-WITH running AS MATERIALIZED (
-    SELECT rank, work, accepted_at FROM jobs
-    WHERE active AND state = 'running' AND NOT computed AND waits_for_bytes IS NULL),
-own AS ({_latest_own("NOT deleted")} UNION ALL {_latest_own("deleted")})
+{_running_and_own(SUMMED_JOBS)}
 SELECT {_KEY_TAKEN} AS key_taken,
     (SELECT coalesce(json_agg(work), '[]') {_UNFINISHED}) AS unfinished,
     (SELECT json_build_array(rank, work) FROM running ORDER BY rank LIMIT 1) AS in_service,
     (SELECT coalesce(json_agg(json_build_array(rank, work)), '[]') FROM (
         SELECT * FROM own WHERE state = 'done' ORDER BY accepted_at DESC LIMIT 40) AS latest) AS served,
-    (SELECT coalesce(sum(work) FILTER (WHERE state = 'done'), 0)::float8 FROM own
-        HAVING count(*) < {SUMMED_JOBS}) AS served_work,
+    ({_SERVED_WORK} HAVING count(*) < {SUMMED_JOBS}) AS served_work,
     (SELECT coalesce(json_agg(found), '[]') FROM (
         SELECT DISTINCT ON (table_id) recent.* FROM unnest(%(contents)s::text[]) AS wanted, LATERAL (
             SELECT j.id, j.table_id, t.content, t.plan, t.table_bytes {_REUSABLE} AND j.content = wanted
@@ -331,6 +337,12 @@ class Jobs:
         values = {"user": user, "key": key, "contents": contents}
         [row] = await self._database.run(_PRECEDENTS, values, confirm=False)
         return msgspec.convert(row, Precedents)
+
+    async def served_work(self, user: str) -> float | None:
+        """`Precedents.served_work`, from many more jobs."""
+        sql = f"{_running_and_own(MOST_SUMMED_JOBS)} {_SERVED_WORK} HAVING count(*) < {MOST_SUMMED_JOBS}"
+        rows = await self._database.run(sql, {"user": user}, confirm=False)
+        return rows[0]["work"] if rows else None
 
     async def first_stored(self, user: str, contents: list[str]) -> list[StoredTable]:
         """A table of the user's for each of the first few of these contents that have one."""
