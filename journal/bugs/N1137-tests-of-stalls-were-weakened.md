@@ -17,4 +17,4 @@ Both run the shipped scheduler with its timeouts. No promise states either figur
 **Two unexplained slownesses** were listed with these, and stay unexplained. A span of markers waits long, but those jobs end with right answers (`tests/worker/test_marker_spans.py`).
 A store on many machines once took uploads at 55 MB/s for 100, and cannot be examined any more. Neither stood still.
 
-**The test of what piles up for a paused worker** had merged its two bounds, and has both again. It has failed once in seven runs on a busy machine, each the first test on its cluster: one connection had 412 bytes waiting, which is neither a probe nor a handshake. The cause is not known.
+**The test of what piles up for a paused worker** had merged its two bounds, and has both again. It has failed once in seven runs on a busy machine, each the first test on its cluster: one connection had 412 bytes waiting, which is neither a probe nor a handshake. That was [R1425](R1425-a-worker-that-is-down-gets-requests-for-chunks.md) or [N1640](N1640-an-abandoned-request-says-farewell.md).

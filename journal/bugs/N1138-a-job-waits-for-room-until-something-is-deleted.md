@@ -6,7 +6,8 @@ Status: open. Found by a reviewing model.
 
 **Cause.** An upload cannot wait, so it takes any room that is free, and a confirmed cohort cannot be made to give it back.
 
-**Why it is not fixed.** The only fix is to refuse the upload. The job may wait for a table that its owner never deletes, so one queued job could then get everybody's uploads refused without end.
-That breaks the other half of P36, as [N76](N76-one-queued-job-stops-all-others.md) did for jobs. It was not built.
+**Tried, and not kept.** Only a refusal of the upload can keep the room. The narrowest rule refuses just an upload after which the cohorts alone would leave a queued job too little.
+With it the test passed. But in a store of 10,000 bytes with 6,920 free, a queued job of 7,500 got another user's upload of 1,600 refused. That job waited for a table which never expires, so the refusals had no end.
+This breaks the other half of P36, as [N76](N76-one-queued-job-stops-all-others.md) did for jobs, and is worse than the wait.
 
 **Test.** `tests/open_bugs/test_long_waits.py`.

@@ -6,8 +6,8 @@ Status: fixed. Found by a testing model.
 
 **Cause.** A tile that is decoded from replies of both machines needs a check by each. So it does not help that the two change roles, as they do since [N48](N48-bad-vouchers-on-two-machines.md).
 
-**Fix.** Once a tile has come out spoiled eight times, the job says that it waits for a worker on another machine, and the checker rests for 5 s after each further attempt. So it waits as it does for any dispute between two machines, and goes on when a third joins or the fault ends. Having one machine make all replies of the stripe was not tried, so the job still does not finish by itself. One of its two machines is then faulty for good, which no promise covers.
+**Fix.** Once a tile has come out spoiled eight times, the job says that it waits for a worker on another machine, and the checker rests for 5 s after each further attempt. So it waits as it does for any dispute between two machines, and goes on when a third joins or the fault ends. Since [N1133](N1133-two-machines-and-a-spoiling-checker.md) it comes to that only if both machines spoil.
 
 **Cost.** None for a sound pool.
 
-**Test.** `test_a_textbook_job_that_needs_that_checker_says_so_and_stops_making_its_tiles_again` in `tests/coordinator/test_vouchers.py`.
+**Test.** `test_a_textbook_job_whose_checkers_all_spoil_says_so_and_stops_making_its_tiles_again` in `tests/coordinator/test_vouchers.py`.

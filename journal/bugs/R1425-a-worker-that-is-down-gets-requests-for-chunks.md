@@ -1,11 +1,19 @@
 # R1425: A worker that is down now and then still gets a request about a chunk
 
-Status: open. Found by a testing model.
+Status: fixed. Found by a testing model.
 
-**How it shows.** A listener at a killed worker's port heard a request under `/chunks` during 30 small jobs, in one run of about nine. That run was the first on its cluster. All jobs ended.
-The 412 bytes of [N1137](N1137-tests-of-stalls-were-weakened.md) may be the same request.
+**How it showed.** A listener at a killed worker's port heard requests under `/chunks`, in one run of nine and later in one of four. Each was the first on its cluster. All jobs ended.
 
-**Cause.** Not known. It may be a repeated offer of an upload, or the one request that a worker makes when it first needs that chunk. Neither would pile up.
+**Cause,** from a log of every request. The worker that kept a new chunk had not yet heard of its other home, so its offer was still open when that home died. It repeated the offer for a minute.
+Nothing told it that the home was down: only workers with a job were told who is absent, and that only put the home last on a route.
 
-**Test.** None. That of commit 3d9cf5b8 forbade every such request, and was taken out since it fails only by chance. Its successor should count offers and fetches for each caller.
-Until then no test sees what a new TLS connection to a paused worker asks for.
+**Fix.** Every assignment names the workers that are down, and a pool of up to 60 is told at once. While all coordinators call a worker down, nobody offers it a chunk or asks it for one.
+A fetch that has got nothing in 10 s still asks it, since it may be cut off only from the coordinators while the store is away.
+
+**Not chosen.** A probe before each repeated offer needs no news from a coordinator. But a home that passes a chunk on would still ask the dead worker.
+
+**Cost.** One more call to each worker of a small pool when one goes down, and up to 100 names in an assignment. A larger pool's idle workers hear of it within 20 s, and may ask until then. Gateways are not told.
+
+**Test.** `test_a_worker_that_is_down_is_asked_for_nothing_but_signs_of_life` in `tests/coordinator/test_stragglers.py` is back unchanged. It shows the bug only by chance.
+These always fail without the fix: the three tests with `is_down` in `tests/worker/test_fetching.py`, `tests/worker/test_who_is_down.py`, and `test_idle_workers_hear_who_is_down…` in `tests/coordinator/test_large_pool.py`.
+After the fix, that test and `test_nothing_piles_up…` each passed eight runs as the first on their cluster, and the second three more on two cores.
