@@ -162,7 +162,8 @@ class HttpClient:
             keepalive_timeout=IDLE_S,
             ssl=self._tls or True,
         )
-        connector._factory = partial(_AbortedOnClose, loop=asyncio.get_running_loop())  # it has no option
+        protocol: type[ResponseHandler] = _AbortedOnClose
+        connector._factory = partial(protocol, loop=asyncio.get_running_loop())  # aiohttp has no such option
         return aiohttp.ClientSession(
             connector=connector, cookie_jar=aiohttp.DummyCookieJar(), read_bufsize=SLICE
         )

@@ -1,7 +1,7 @@
 """What follows from the outcome of a decode, a check or an audit."""
 
 from collections import defaultdict
-from itertools import chain, product
+from itertools import chain
 
 from msgspec.structs import replace
 
@@ -127,15 +127,16 @@ class Judging:
         state, own = self._state, self._state.domain(reader)
         others = [slot for slot in state.slots if slot.up and state.domain(slot) != own]
         is_disputed = any(tile.state is TileState.DISPUTED for tile in stripe.tiles.values())
-        if is_disputed or len(set(map(state.domain, [*others, *state.reserve])) - {own}) != 1:
+        if is_disputed or len({*map(state.domain, others), *map(state.domain, state.reserve)} - {own}) != 1:
             return
         decodes = [each.maker for tile in stripe.tiles.values() for each in tile.candidates]
         for run in [*decodes, *chain(*stripe.replies.values())]:
             if any(state.domain(each.slot) != own for each in (run, *run.needs)):
                 state.drop(run)
         stripe.strikes.clear()
-        for kind, slot, _ in product((Multiply, Decode), others, range(STRIKES)):
-            state.strike_at(stripe, kind, slot)
+        for slot in STRIKES * others:  # so that they are asked last
+            state.strike_at(stripe, Multiply, slot)
+            state.strike_at(stripe, Decode, slot)
 
     def _complain(self, domain: str, source: Slot, flaw: str) -> None:
         """A wrong tag or checksum may be the reader's own fault, so two machines must have seen one.
