@@ -9,8 +9,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | --- | --- | --- |
 | R20 | [A user who comes under a public name gets only one gateway](R20-public-names-get-one-gateway.md) | a testing model |
 | N1081 | [A block of a large table that goes blank under the running ledger is noticed only after some minutes](N1081-a-block-goes-blank-under-the-running-ledger.md) | a testing model |
-| N1132 | [Small jobs can wait behind larger ones, after 200 jobs beside one long job or behind a job that far outlasts its forecast](N1132-small-jobs-can-wait-behind-larger-ones.md) | a reviewing model |
-| N1133 | [On a pool of two machines, a textbook job waits for a third if one of them spoils every report](N1133-two-machines-and-a-spoiling-checker.md) | a reviewing model |
+| N1132 | [Small jobs can wait behind larger ones, after 50,000 jobs beside one long job or behind a job that far outlasts its forecast](N1132-small-jobs-can-wait-behind-larger-ones.md) | a reviewing model |
 | N1135 | [Unless the operator sets a quota, one user can fill the store](N1135-one-user-can-fill-the-store.md) | a reviewing model |
 | N1136 | [If the other racks have only a worker or two, a job may not be done until the store is back](N1136-last-tiles-stay-in-one-rack.md) | a testing model |
 | N1138 | [A job waits until something is deleted if later uploads take its room](N1138-a-job-waits-for-room-until-something-is-deleted.md) | a reviewing model |
@@ -22,7 +21,6 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1345 | [PC-Relate distorts the kinships of people who have markers that nearly all of their ancestry's training samples lack](N1345-markers-that-an-ancestry-lacks.md) | simulation |
 | N1380 | [After a power cut, two nodes of the replicated ledger wait for the third, or for an empty one in its place](N1380-two-ledger-nodes-wait-for-the-third.md) | a testing model |
 | N1424 | [One stalled worker can make a job of a fraction of a second take 44% longer](N1424-a-stall-costs-a-short-job-over-a-quarter.md) | a reviewing model |
-| R1425 | [A worker that is down now and then still gets a request about a chunk](R1425-a-worker-that-is-down-gets-requests-for-chunks.md) | a testing model |
 | N1311 | [Without `--absent ref`, a person who was cut out of a small joint VCF can get too low kinships under `--align`](N1311-a-person-cut-out-of-a-larger-file.md) | a testing model |
 | N1312 | [An earlier client keeps those wrong answers that the service cannot see, until it is upgraded](N1312-an-old-client-keeps-some-wrong-answers.md) | a testing model |
 | N1315 | [A joint VCF of over 20 lines without any heterozygous call may not be filled by `--absent ref`, so NSNP is too low and IBS0 is off](N1315-many-inbred-lines-are-not-filled.md) | a testing model |
@@ -32,6 +30,8 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
+| N1133 | [On a pool of two machines, a textbook job waits for a third if one of them spoils every report](N1133-two-machines-and-a-spoiling-checker.md) | a reviewing model |
+| R1425 | [A worker that is down now and then still gets a request about a chunk](R1425-a-worker-that-is-down-gets-requests-for-chunks.md) | a testing model |
 | N1014 | [`--align` gives too low kinships for a joint VCF of over 20 samples that keeps rejected sites as 0/0, or for its `.bed`](N1014-variant-sites-that-go-unseen.md) | a reviewing model |
 | N1134 | [If the disks of nearly all machines hang at once, a job can stand still for two minutes](N1134-most-disks-hang.md) | a reviewing model |
 | N1168 | [A ledger that goes back to a very recent snapshot can lose audit entries of reads unnoticed](N1168-the-last-reads-can-leave-the-audit-log.md) | a reviewing model |
@@ -581,3 +581,5 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1310 | [A person who was cut out of her trio's VCF passes `--align`, and loses a third-degree relative](N1310-a-person-cut-out-of-a-trio.md) | a testing model |
 | N1313 | [`--absent ref` takes inbred lines for a filtered panel](N1313-inbred-lines-seem-filtered.md) | a testing model |
 | N1314 | [`--align` refuses a large typed `.bed` of crossbreds or half-sibs](N1314-typed-herds-are-refused.md) | a testing model |
+| N1640 | [A request that is given up sends a paused worker 24 more bytes](N1640-an-abandoned-request-says-farewell.md) | the suite |
+| N1641 | [A leaving node's archiving outlives its supervisor, and its failure is logged as routine](N1641-the-last-archiving-outlives-its-node.md) | a reviewing model |
