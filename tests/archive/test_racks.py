@@ -29,3 +29,26 @@ def test_tables_outlast_a_rack_and_the_last_rack_waits_for_the_store():
                 each.job.wait(120, archived=True)
             support.assert_exact(cluster, expected)
         assert [each.job.report()["epoch"] for each in expected] == epochs, "none was reopened"
+
+
+def test_a_table_that_was_made_in_one_rack_is_done_without_the_store_once_it_has_reached_another():
+    with running(6, options=["--racks", "2"]) as cluster, cluster.connect() as client:
+        first, second = cluster.workers[1::2], cluster.workers[::2]
+        a, b = support.upload(cluster)
+        with support.store_down(cluster):
+            for node in second:
+                node.kill()
+            cluster.wait_for_state("down", *second)
+            job = client.submit(a, b, reuse=False)
+            wait_until(lambda: "the archive" in (job.report()["waiting_for"] or ""), "all its tiles")
+            support.restart(cluster, *second)
+            job.wait(120)
+            epoch = job.report()["epoch"]
+            for node in first:
+                node.wipe()
+            with cluster.holding():  # so nothing can be computed again
+                assert np.array_equal(job.result(120)[:], matrices.product(support.A, support.B))
+        with cluster.holding():
+            job.wait(120, archived=True)
+        assert job.report()["epoch"] == epoch, "it was not reopened"
+        wait_until(lambda: not support.tile_files(*second, job=job), "the copies to be released")

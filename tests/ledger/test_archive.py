@@ -44,6 +44,23 @@ async def test_a_job_waits_for_the_archive_without_an_owner(desk: Desk, holders:
     assert await counts(ledger, job.id) == ("done", 4, 0)
 
 
+async def test_only_a_copy_of_that_very_segment_in_another_rack_ends_the_wait(desk: Desk, ledger: Ledger):
+    job = await desk.job()
+    [claim] = await desk.claim()
+    tiles = [*TILES[:3], replace(TILES[3], holders=("maker",))]
+    await ledger.ownership.commit(job.id, claim.epoch, tiles, JobProgress(), finished=True)
+    assert await ledger.archive.in_one_rack(["checker"]) == []
+    [tile] = await ledger.archive.in_one_rack(["maker", "checker"])
+    for other in {"epoch": tile.epoch + 1}, {"digest": "0" * 64}, {"ledger": "restored"}, {"tile": 2}:
+        await ledger.archive.add_holder(replace(tile, **other), "checker")
+    for _ in range(2):
+        await ledger.archive.add_holder(tile, "neighbour")
+    assert await counts(ledger, job.id) == ("running", 4, 4)
+    await ledger.archive.add_holder(tile, "checker")
+    assert await counts(ledger, job.id) == ("done", 4, 4)
+    assert (await backlog(ledger))[3].holders == ("maker", "neighbour", "checker")
+
+
 async def test_tiles_are_counted_once_however_often_they_are_committed(desk: Desk, ledger: Ledger):
     job = await desk.job()
     tiles = [replace(TILES[0], decoded=True), replace(TILES[1], decoded=True, repeated=True), TILES[2]]

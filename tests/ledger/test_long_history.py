@@ -187,6 +187,8 @@ async def work(desk: Desk, ledger: Ledger) -> None:
     assert await ledger.archive.depending_on(BUSIEST, cohort.id) == [done]
     assert await ledger.archive.needed([done, job_id(0), "unknown"]) == {done}
     await ledger.archive.on_holders(done)
+    await ledger.archive.in_one_rack(["maker"])
+    await ledger.archive.add_holder(table.tiles[0], "checker")
     await ledger.archive.size_bytes()
     await ledger.archive.longest_wait_s()
     now = (await ledger.figures.condition()).settled_at

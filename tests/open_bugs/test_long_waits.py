@@ -12,7 +12,6 @@ from tests.ledger.conftest import desk, server  # noqa: F401
 from tests.open_bugs.marker import BugShows, open_bug
 from tests.scheduling import examples
 from tests.scheduling.examples import pool
-from tests.scheduling.test_racks import textbook_tiles_in_one_rack
 from tests.scheduling.timed import Timed
 
 RATE = 1e14
@@ -45,12 +44,6 @@ async def test_without_a_quota_one_users_cohorts_leave_room_for_anothers(desk): 
         await ledger.cohorts.begin("bob", "his first", 1, 1, 8)
     except Refused:
         raise BugShows from None
-
-
-@open_bug("N1136")
-def test_a_jobs_last_tiles_reach_a_rack_of_one_worker():
-    if textbook_tiles_in_one_rack("aaaab"):
-        raise BugShows
 
 
 @open_bug("N1138")

@@ -248,6 +248,15 @@ class Derive(Message, frozen=True):
     store_if: tuple[bytes, ...] = msgspec.field(default=(), name="stage_if")  # what others have answered
 
 
+class Hold(Message, frozen=True):
+    """Keep a copy of that worker's checked segment until it is archived."""
+
+    job: str
+    digest: str
+    size: int
+    holder: Address
+
+
 class Adopt(Message, frozen=True):
     """Keep a new cohort's index for the pool."""
 

@@ -140,6 +140,15 @@ class Peers:
             return peer if reply.status == HTTPStatus.NO_CONTENT else None
         return None
 
+    async def segment(self, peer: Address, job: str, digest: str, size: int) -> http.Bytes:
+        """Unchecked. Raises `Unavailable` if the peer does not send it."""
+        target = f"/segments/{job}/{digest}.0.{size}"
+        with contextlib.suppress(Unreachable):
+            reply = await self._waiting.request(Attempt(endpoint(peer)), "GET", target, None, PROBE_S)
+            if reply.status == HTTPStatus.OK:
+                return reply.body
+        raise Unavailable(f"{peer.name} did not send the segment")
+
     async def probe(self, peer: Address) -> bool:
         """Whether it answers. This must not queue behind the chunks that are asked of it."""
         try:

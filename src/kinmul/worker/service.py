@@ -34,6 +34,7 @@ from kinmul.protocol.tasks import (
     Confirm,
     CountCalls,
     Derive,
+    Hold,
     JobAssignment,
     Load,
     Report,
@@ -51,7 +52,7 @@ from kinmul.worker.resources.heap import Heap
 from kinmul.worker.resources.pulse import Pulse
 from kinmul.worker.resources.room import Room
 from kinmul.worker.resources.turns import NESTING, Cores, Demand, Gate, Threads, outranks
-from kinmul.worker.segments import serving
+from kinmul.worker.segments import holding, serving
 from kinmul.worker.segments.archiving import Copier
 from kinmul.worker.segments.held import Held
 from kinmul.worker.segments.leftovers import FormerTiles
@@ -198,6 +199,10 @@ class Worker:
             return msgspec.msgpack.encode(
                 await self._copier.answer(msgspec.msgpack.decode(payload, type=Copy))
             )
+        if method == "hold":
+            segment = msgspec.msgpack.decode(payload, type=Hold)
+            await holding.take_copy(self._equipment.tiles, self._equipment.peers, segment)
+            return b""
         if method == "select":
             wanted = msgspec.msgpack.decode(payload, type=Select)
             return msgspec.msgpack.encode(await selecting.select(self._equipment, wanted))

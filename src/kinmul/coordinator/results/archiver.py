@@ -15,6 +15,7 @@ from collections.abc import Awaitable, Callable, Iterable, Sequence
 import msgspec
 
 from kinmul.config import Config
+from kinmul.coordinator.results import second_racks
 from kinmul.coordinator.results.backlog import RELAY, Backlog, Call, Entry
 from kinmul.coordinator.results.losses import Losses
 from kinmul.coordinator.results.pacing import Pace
@@ -39,7 +40,7 @@ GATHER_S, LONGEST_GATHER_S = 0.02, 0.25
 UPLOADS_EVERY_S = 0.25  # between looks for uploads, to which it gives way
 PLAN_EVERY_S = 0.1
 RECORDED_AT_ONCE = 4096
-RELEASE_EVERY_S = 1.0
+RELEASE_EVERY_S = SPREAD_EVERY_S = 1.0
 PACK_AFTER_S = 2.0  # for which a small segment of a running job waits for others
 STUCK_S = 5.0
 MARK_S = 20.0  # for which a store that has just gone away may hold up the rest of the archiver's work
@@ -71,6 +72,7 @@ class Archiver:
         self._ledger, self._pool, self._engine, self._reopened = ledger, pool, engine, reopened
         self._store, self._gateway = store, gateway
         self._name = name  # of its coordinator
+        self._needs_store = config.policy.wait_for_archive  # for a job to be done
         self._hurried: set[str] = set()  # until the ledger knows
         self._got_on_at = time.monotonic()  # when it last had nothing to do, or recorded something
         self._bucket_owner: str | None = None  # the ledger that was last found to belong with the bucket
@@ -89,11 +91,8 @@ class Archiver:
     async def run(self) -> None:
         """Call it once the pool is known, since a holder that is not in it counts as gone."""
         self._running = True
-        await asyncio.gather(
-            *map(
-                _keep_doing, (self._follow_ledger, self._keep_planning, self._look_for_uploads, self._release)
-            )
-        )
+        steps = self._follow_ledger, self._keep_planning, self._look_for_uploads, self._release, self._spread
+        await asyncio.gather(*map(_keep_doing, steps))
 
     @property
     def is_anyone_uploading(self) -> bool:
@@ -150,6 +149,11 @@ class Archiver:
         """By itself, since the rest waits for marks, and those are slowest just when uploads are."""
         await asyncio.sleep(UPLOADS_EVERY_S if self._backlog.tables else 2 * UPLOADS_EVERY_S)
         self._backlog.yielding = await self._ledger.archive.is_anyone_uploading()
+
+    async def _spread(self) -> None:
+        await asyncio.sleep(SPREAD_EVERY_S)
+        if not (self._needs_store or self._is_able()):
+            await second_racks.spread(self._ledger.archive, self._pool, self._engine)
 
     def _is_able(self) -> bool:
         """An archiver that gets nowhere may be the one that is cut off. It then lets others try too."""

@@ -98,9 +98,12 @@ class Backlog:
             # Earlier versions stored empty tiles, which share a file too.
             suits = tile.size_bytes <= SMALL_BYTES and tile.digest != EMPTY_TILE_DIGEST
             table[tile.tile] = Entry(tile, pack_at=pack_at if suits else None)
-        elif known.pack_at is not None and pack_at is not None:
+            return table[tile.tile]
+        if known.pack_at is not None and pack_at is not None:
             known.pack_at = min(known.pack_at, pack_at)
-        return table[tile.tile]
+        if known.tile.epoch == tile.epoch and len(tile.holders) > len(known.tile.holders):
+            known.tile = replace(known.tile, holders=tile.holders)  # see `second_racks`
+        return known
 
     def want(self, tiles: Sequence[UnarchivedTile], now: float) -> list[Entry]:
         """A reader waits for these, in this order. The rest of their table goes next."""

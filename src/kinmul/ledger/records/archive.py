@@ -7,7 +7,7 @@ import msgspec
 from kinmul.config import Config
 from kinmul.ledger.connect import current_connection
 from kinmul.ledger.database import Database, as_json
-from kinmul.ledger.records.ownership import finish
+from kinmul.ledger.records.ownership import IN_TWO_RACKS, LOCK_JOB, finish
 from kinmul.ledger.records.room import HAS_MINIMUM
 from kinmul.ledger.records.segments import WANTED_S, job_of
 from kinmul.ledger.schema import LEDGER_NAME
@@ -133,6 +133,24 @@ UPDATE jobs SET error = NULL WHERE {_OF_THESE_JOBS} AND CASE WHEN state = 'done'
 SELECT {LEDGER_NAME} AS ledger
 """
 
+# A job that the store has refused is not done by any copy.
+_IN_ONE_RACK = f"""
+SELECT id || attempt AS table_id, tile, found.epoch, digest, size_bytes, holders, {LEDGER_NAME} AS ledger
+FROM (SELECT * FROM jobs WHERE state = 'running' AND computed AND no_room IS NULL OFFSET 0) AS jobs, LATERAL (
+    SELECT * FROM unarchived_segments WHERE job_id = jobs.id AND awaited AND holders && %(live)s::text[]
+    LIMIT {FEWEST_OF_A_TABLE}) AS found
+LIMIT {TABLES_AT_ONCE}
+"""
+_SAME_SEGMENT = f"""job_id = %(id)s AND tile = %(tile)s AND epoch = %(epoch)s AND digest = %(digest)s
+    AND awaited AND %(ledger)s = {LEDGER_NAME}"""
+_ADD_HOLDER = f"""
+{LOCK_JOB}
+UPDATE unarchived_segments SET holders = array_append(array_remove(holders, %(name)s), %(name)s)
+WHERE {_SAME_SEGMENT};
+UPDATE unarchived_segments SET awaited = NOT {IN_TWO_RACKS} WHERE {_SAME_SEGMENT};
+{finish("id = %(id)s")}
+"""
+
 _REFUSED = f"UPDATE jobs SET no_room = %(reason)s WHERE id = %(id)s AND {_BEHIND} AND no_room IS NULL"
 
 
@@ -173,6 +191,15 @@ class Archive:
         values = {"ids": list({each["id"] for each in given}), "tiles": as_json(given)}
         [row] = await self._database.run(_ARCHIVED, values)
         return [tile for tile in tiles if tile.ledger == row["ledger"]]
+
+    async def in_one_rack(self, live: Collection[str]) -> list[UnarchivedTile]:
+        """Some segments for which computed jobs wait, and which one of these workers holds."""
+        return await self._database.read(UnarchivedTile, _IN_ONE_RACK, {"live": list(live)})
+
+    async def add_holder(self, tile: UnarchivedTile, name: str) -> None:
+        """That worker has synced a copy. A job that waited only for one in its rack is then done."""
+        values = {"id": job_of(tile.table_id), "tile": tile.tile, "epoch": tile.epoch, "digest": tile.digest}
+        await self._database.run(_ADD_HOLDER, values | {"ledger": tile.ledger, "name": name})
 
     async def refused(self, table_id: str, reason: str) -> None:
         """The store is full. The tiles stay on the workers, and no job starts or ends until it takes them."""

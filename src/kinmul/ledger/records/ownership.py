@@ -115,7 +115,7 @@ def finish(jobs: str) -> str:
 
 
 _SAME_TILE = "job_id = %(id)s AND tile = given.tile OFFSET 0"  # looked up, so that no other tile is read
-_IN_TWO_RACKS = """(
+IN_TWO_RACKS = """(
     SELECT count(DISTINCT machine) > 1 AND count(DISTINCT coalesce(nullif(rack, ''), machine)) > 1
     FROM members WHERE name = ANY (holders))"""
 
@@ -154,7 +154,7 @@ WITH new AS (
 ), held AS (
     INSERT INTO unarchived_segments
     SELECT %(id)s, tile, %(epoch)s, digest, size, holders,
-        %(wait_for_archive)s OR NOT {_IN_TWO_RACKS}, again, tiles
+        %(wait_for_archive)s OR NOT {IN_TWO_RACKS}, again, tiles
     FROM sound WHERE size > 0
     ON CONFLICT (job_id, tile) DO UPDATE SET epoch = excluded.epoch, digest = excluded.digest,
         size_bytes = excluded.size_bytes, holders = excluded.holders, awaited = excluded.awaited, again = true

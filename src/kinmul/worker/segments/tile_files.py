@@ -28,6 +28,10 @@ _DRAFT = "draft"
 Writer = tuple[int, int]  # a task's epoch and id
 UNKNOWN: Writer = 0, 0  # as after a restart. Epochs begin at 1, so no abandoned task is this one
 _KEPT = -1  # in place of a task, for an earlier tile that an epoch's owner wants kept
+COPIED: Writer = (
+    1 << 62,
+    _KEPT,
+)  # from another holder. No owner abandons it, since its epoch is later than any
 
 
 class _File(NamedTuple):
