@@ -14,7 +14,7 @@ from kinmul.coordinator.cohorts import deriving
 from kinmul.coordinator.results.selecting import Selector
 from kinmul.engine.client import CALL_S
 from kinmul.errors import Corrupt, Refused, Unavailable
-from kinmul.net.policy import Policy, TryAgain
+from kinmul.net.policy import Budget, Policy, TryAgain
 from kinmul.planning.plan import CohortFacts
 from kinmul.planning.topology import Topology
 from kinmul.pool import agreement
@@ -206,3 +206,18 @@ async def test_a_chunk_that_two_machines_cannot_read_is_refused_only_if_the_stor
     deriver = deriving.Deriver(workers, SimpleNamespace(call=call), workers, refuse_if_lost)
     with pytest.raises(Refused, match="lost a part") if is_lost else contextlib.nullcontext():
         assert await deriver.derive("user", [REQUEST]) == ["good"]
+
+
+async def test_that_refusal_does_not_wait_for_the_retries_that_all_users_share(monkeypatch):
+    monkeypatch.setattr(Budget, "take", lambda *_, **__: False)
+    workers = Workers(a1=b"", a2=b"", b=b"")
+
+    async def call(*_):
+        raise Corrupt("the store has lost a part of cohort c")
+
+    async def refuse_if_lost(failure):
+        raise Refused("bad-input", failure)
+
+    deriver = deriving.Deriver(workers, SimpleNamespace(call=call), workers, refuse_if_lost)
+    with pytest.raises(Refused, match="lost a part"):
+        await deriver.derive("user", [REQUEST])

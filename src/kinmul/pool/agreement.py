@@ -35,6 +35,8 @@ MOST_ANSWERS = 32  # to one question. A pool that needs more has more than one f
 # The longest wait for a worker to ask. The reason must reach the client before it gives up, or asks again.
 ABSENT_S = 10.0
 MOST_PASSED = 2  # silent workers, for one answer. With more, it is likelier that the whole pool is busy
+# Of a chunk that one machine cannot read. They take no token, or all users' refusals would come one a second.
+FREE_TRIES = 3
 
 log = logging.getLogger(__name__)
 
@@ -163,6 +165,8 @@ class Jury:
                 unable.append(workers[names.index(attempt.endpoint)])
                 if call.refuse_if_lost and pool.topology.spans_two(unable):
                     await call.refuse_if_lost(str(error))
+                elif call.refuse_if_lost and len(unable) <= FREE_TRIES:
+                    raise Unreachable(str(error)) from error
                 raise TryAgain(str(error)) from error
             return member, await call.read(reply)
 
