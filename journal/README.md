@@ -134,6 +134,7 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [Telling a poison job from a killed owner](poison-jobs.md)
 - [Jobs wait for room in the store](jobs-wait-for-room.md)
 - [Room as budgets](room-as-budgets.md)
+- [The last twentieth of the store](the-last-twentieth.md)
 - [Sound use and the new bounds](sound-use-and-the-bounds.md)
 
 ## The pool of workers

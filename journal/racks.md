@@ -16,7 +16,7 @@ which could share a power strip. A chunk's homes ignored even machines.
 | not chosen | why |
 | --- | --- |
 | the rack as the domain of checks too | a pool with one live rack could check nothing |
-| a third copy, sent to another rack after the check | a transfer and a sync more, for what the choice of the checker gives free |
+| a third copy, sent to another rack after the check | a transfer and a sync more, for what the choice of the checker gives free. It is now made only while the store takes nothing ([N1136](bugs/N1136-last-tiles-stay-in-one-rack.md)) |
 | two machines are enough where the pool has one rack | "done" would mean less just after a rack is lost. An operator who wants that names no rack |
 
 **Failed.** A penalty of 1.1 for each member in a rack, with a spare counting double, put three of six into one of three racks: two grid members then cost as much as one spare, and the hash decided.

@@ -1,11 +1,16 @@
 # N1135: Unless the operator sets a quota, one user can fill the store
 
-Status: open. Found by a reviewing model.
+Status: fixed. Found by a reviewing model.
 
-**How it shows.** Other users' uploads are then refused as `no-room`, and their jobs wait (P36). Nothing is lost.
+**How it showed.** Other users' uploads were then refused as `no-room`, and their jobs waited (P36). Nothing was lost.
 
-**Cause.** `policy.quota_bytes` is off by default.
+**Cause.** `policy.quota_bytes` is off by default. A large job had to leave a tenth free, but uploads and small jobs could take all of that.
 
-**Not tried yet.** A share of the store that no single user may take. It would refuse a lone researcher's upload that fits today.
+**Fix.** Whoever holds over half of the store, and over 64 MiB, leaves its last twentieth to the other researchers. Her uploads into it are refused, and her jobs do not start while less is free. Both say why.
+The rule is off while the service has no other user but administrators. [The options](../the-last-twentieth.md) have a page.
 
-**Test.** `tests/open_bugs/test_long_waits.py`.
+**Cost.** Such a user has 5% less room. The claim reads each user's total only while under a twentieth is free.
+
+**What it leaves.** Her jobs that start together, or answers that are already growing, can take a part of that twentieth. Two users can still fill the store, and only a quota gives each a share.
+
+**Test.** `tests/ledger/test_last_room.py`.

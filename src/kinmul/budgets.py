@@ -17,6 +17,7 @@ import msgspec
 
 # A job must leave ten times its size free, or else a tenth of the store, for uploads and smaller jobs.
 SPARE = 10
+LAST_SHARE = 20  # the last twentieth of the store is not for a user who holds over half of it
 SOON_S = 3600  # a job gets the turn at once if the tables that expire within this time make room for it
 PATIENCE_S = 86400  # after which it gets the turn however far off their expiry is
 SENIORITY_S = 600  # until a job is this old, it makes no older one start again, whose wait may soon end
@@ -29,10 +30,18 @@ class Room(msgspec.Struct, frozen=True):
     capacity: int | None = None
     free: int | None = None  # by the ledger's count or the store's own measurement, whichever is less
     unreserved: int | None = None  # by the ledger's count alone
+    crowding_user: str | None = None  # who holds over half, once less than `LAST_SHARE` is free
 
     def lacking(self, wants: int, has: int = 0) -> int:
         """How many more bytes must be free for a budget to go from `has` to `wants`."""
         return 0 if self.free is None else max(0, wants + spare(wants, self.capacity) - has - self.free)
+
+    def is_kept_from(self, user: str, wants: int) -> bool:
+        """Whether a job that would fit must not start, since the room is left to the other users.
+
+        One that does not fit waits as anybody's does, and so may get the turn.
+        """
+        return user == self.crowding_user and not self.lacking(wants)
 
 
 class Ask(msgspec.Struct, frozen=True):

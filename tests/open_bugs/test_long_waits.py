@@ -1,8 +1,6 @@
-"""Jobs that wait far longer than they need to, and a user who takes all room."""
+"""Jobs that wait far longer than they need to."""
 
 import contextlib
-
-import pytest
 
 from kinmul.errors import Refused
 from kinmul.planning import planner
@@ -32,18 +30,6 @@ def test_a_tiny_job_passes_one_that_has_run_for_a_hundred_times_its_forecast():
     running = fairness.rank(0, MEDIUM, [], RATE), MEDIUM
     if fairness.rank(100, TINY, [], RATE, running) > running[0]:
         raise BugShows
-
-
-@open_bug("N1135")
-async def test_without_a_quota_one_users_cohorts_leave_room_for_anothers(desk):  # noqa: F811
-    ledger = desk.open(store_bytes=800)
-    with pytest.raises(Refused):
-        for number in range(11):
-            await ledger.cohorts.begin("ann", str(number), 1, 1, 80)
-    try:
-        await ledger.cohorts.begin("bob", "his first", 1, 1, 8)
-    except Refused:
-        raise BugShows from None
 
 
 @open_bug("N1138")

@@ -138,6 +138,11 @@ def _waiting_for(job: JobRecord, live: int | None, alone: bool, most_bytes: int)
         return f"a worker on another machine, to check its tiles: the {live} live workers share one"
     if job.short_of_bytes:
         return f"room in the store: {job.short_of_bytes:,} more bytes must be free; delete cohorts or jobs"
+    if job.standing and job.standing.room.is_kept_from(job.user, job.standing.wants):
+        return (
+            "room in the store: its user holds over half of it, and the last twentieth is left to the "
+            "others; delete cohorts or jobs"
+        )
     if job.held_back:
         return _KEPT_FOR_ANOTHER
     if live is not None and job.backlog_bytes > most_bytes:

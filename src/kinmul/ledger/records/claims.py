@@ -181,10 +181,14 @@ class _Found(msgspec.Struct, frozen=True):
     @property
     def is_short(self) -> bool:
         wanted = max(self.largest_queued, sum(job.table_bytes for job in self.queued))
-        return bool(self.turn or self.any_stopped or self.room.lacking(wanted))
+        return bool(self.turn or self.any_stopped or self.room.crowding_user or self.room.lacking(wanted))
+
+    @property
+    def startable(self) -> list[_Job]:
+        return [job for job in self.queued if not self.room.is_kept_from(job.user, job.table_bytes)]
 
     def allocator(self) -> Allocator:
-        waiting = [ask for job in self.begun + self.queued if job.has_workers and (ask := job.ask)]
+        waiting = [ask for job in self.begun + self.startable if job.has_workers and (ask := job.ask)]
         ever = self.ever or self.soon
         return Allocator(
             Survey(self.room, self.now, waiting, self.soon, ever, self.turn, self.is_deleting, self.later)
@@ -351,7 +355,7 @@ class Claims:
 
 def _in_order(found: _Found, values: dict[str, Any]) -> list[_Job]:
     """Jobs that have begun come first, whatever the pool looks like, so that somebody says what they lack."""
-    queued = found.queued if found.backlog_bytes <= values["backlog_limit"] else []
+    queued = found.startable if found.backlog_bytes <= values["backlog_limit"] else []
     jobs = [job for job in found.begun + queued if values["size_class"] in (None, job.size_class)]
     return sorted(jobs, key=lambda job: (job.is_queued, job.rank, job.accepted_at))
 

@@ -23,7 +23,7 @@ from kinmul.ledger.database import PLAN_AFRESH, Database, Row, as_json
 from kinmul.ledger.idempotency import FRESH, IS_FRESH, asked_by
 from kinmul.ledger.lineage import lineage_of, ready_versions
 from kinmul.ledger.records.limits import ONE_AT_A_TIME, WITHIN_QUOTA, over_quota
-from kinmul.ledger.records.room import CAPACITY, FREE, OPEN_BYTES, RESERVING, UPLOAD_FITS, store_full
+from kinmul.ledger.records.room import OPEN_BYTES, RESERVING, ROOM_LEFT, UPLOAD_FITS, store_full
 from kinmul.ledger.records.scrubbing import DUE_COHORTS, TAKEN
 from kinmul.planning.plan import CohortFacts
 
@@ -115,7 +115,6 @@ _NOT_WITHDRAWN = f"(borrowed_from IS NULL OR {not_withdrawn('cohorts', '%(user)s
 VISIBLE = f"{readable_by('%(user)s')} AND {_NOT_WITHDRAWN}"
 OWN = "id = %(id)s AND user_name = %(user)s"
 _OPEN = "(SELECT count(*) FROM cohorts WHERE user_name = %(user)s AND state = 'staging')"
-ROOM_LEFT = f"{CAPACITY} AS capacity, {FREE} AS free"
 
 # The server draws the ID, so that a late copy of this call cannot bring back one that has been deleted.
 _NEW_ID = "'c-' || left(encode(sha256(uuid_send(gen_random_uuid())), 'hex'), 20)"
@@ -470,7 +469,7 @@ class Cohorts:
         if row["fits"] and row["has_room"]:
             return Unavailable("there was no room for the cohort a moment ago, but now there is; try again")
         if row["fits"]:
-            return store_full("cohort", size, row["capacity"], row["free"])
+            return store_full("cohort", size, row)
         message = over_quota("cohort", size, row["stored"], quota).message
         if row["open_bytes"]:
             message += (

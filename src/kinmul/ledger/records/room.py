@@ -6,10 +6,11 @@ A cohort's room is reserved when its upload begins, and a table's when its job s
 
 import msgspec
 
-from kinmul.budgets import SPARE, Room
+from kinmul.budgets import LAST_SHARE, SPARE, Room
 from kinmul.config import MIB, Config
 from kinmul.errors import Refused
 from kinmul.ledger.connect import short_connection
+from kinmul.ledger.database import Row
 from kinmul.ledger.records.limits import BACKLOG_BYTES
 from kinmul.ledger.session import BY_INDEX
 
@@ -57,13 +58,33 @@ def _free(unreserved: str) -> str:
 
 FREE = _free(UNRESERVED)
 
-# Reserving costs a user nothing. So one user's open uploads leave free a quarter as much as they hold beyond
-# this size, and can take only about four fifths of the room.
-SMALL_UPLOADS_BYTES = 64 * MIB
+SMALL_BYTES = 64 * MIB  # so much of one user's counts for neither of the next two rules
+
+# Whoever holds over half of the store leaves its last twentieth to the other researchers, if there are any.
+_HOLDINGS = """(SELECT user_name, bytes FROM totals WHERE state IS DISTINCT FROM 'queued'
+    UNION ALL SELECT user_name, bytes FROM pinned_bytes) AS holdings"""
+
+
+def _is_too_much(user: str, held: str, capacity: str) -> str:
+    return f"""{held} > greatest({capacity} / 2, {SMALL_BYTES})
+        AND EXISTS (SELECT FROM users WHERE name <> {user} AND NOT admin AND NOT erased)"""
+
+
+_WOULD_HOLD = f"%(size)s + (SELECT coalesce(sum(bytes), 0) FROM {_HOLDINGS} WHERE user_name = %(user)s)"
+_CROWDS_OUT = f"""CASE WHEN %(size)s > 0 AND {FREE} - %(size)s < {CAPACITY} / {LAST_SHARE}
+    THEN {_is_too_much("%(user)s", _WOULD_HOLD, CAPACITY)} ELSE false END"""
+_CROWDING_USER = f"""CASE WHEN free < capacity / {LAST_SHARE} THEN (
+    SELECT user_name FROM {_HOLDINGS} GROUP BY user_name
+    HAVING {_is_too_much("user_name", "sum(bytes)", "capacity")} ORDER BY sum(bytes) DESC LIMIT 1) END"""
+
+# Reserving costs a user nothing. So one user's open uploads leave free a quarter as much as they hold, and
+# can take only about four fifths of the room.
 OPEN_BYTES = """(SELECT coalesce(sum(size_bytes), 0) FROM cohorts
     WHERE user_name = %(user)s AND state = 'staging')"""
 UPLOAD_FITS = f"""coalesce(
-    %(size)s + greatest(0, {OPEN_BYTES} + %(size)s - {SMALL_UPLOADS_BYTES}) / 4 <= {FREE}, true)"""
+    %(size)s + greatest(0, {OPEN_BYTES} + %(size)s - {SMALL_BYTES}) / 4 <= {FREE}, true)
+    AND NOT {_CROWDS_OUT}"""
+ROOM_LEFT = f"{CAPACITY} AS capacity, {FREE} AS free, {_CROWDS_OUT} AS crowds_out"
 
 # Whatever else is on the store's disks may go, so it is no reason to refuse a job. The largest table leaves
 # the tenth that it needs to start, and another for its own cohorts and the measurement's margin.
@@ -92,9 +113,9 @@ TABLE_CAN_FIT = f"coalesce(%(size)s <= {LARGEST_BESIDE_COHORTS}, true)"
 
 ROOM = f"room AS MATERIALIZED (SELECT {CAPACITY} AS capacity, {FREE} AS free)"
 AS_ROOM = f"""(SELECT json_build_object(
-        'capacity', capacity, 'free', {_free("unreserved")}, 'unreserved', unreserved)
-    FROM (SELECT capacity, capacity - {RESERVED} AS unreserved
-        FROM (SELECT {CAPACITY} AS capacity OFFSET 0) AS store OFFSET 0) AS counted)"""
+        'capacity', capacity, 'free', free, 'unreserved', unreserved, 'crowding_user', {_CROWDING_USER})
+    FROM (SELECT *, {_free("unreserved")} AS free FROM (SELECT capacity, capacity - {RESERVED} AS unreserved
+        FROM (SELECT {CAPACITY} AS capacity OFFSET 0) AS store OFFSET 0) AS counted OFFSET 0) AS measured)"""
 LARGEST_QUEUED = "(SELECT coalesce(max(table_bytes), 0) FROM jobs WHERE state = 'queued')"
 ANY_STOPPED = "EXISTS (SELECT FROM jobs WHERE state = 'running' AND waits_for_bytes IS NOT NULL)"
 
@@ -147,7 +168,16 @@ def report(config: Config, disk: int, capacity: int, free: int) -> bool:
     return bool(any_stopped or room.lacking(largest) or (room.free or 0) < (room.capacity or 0) // SPARE)
 
 
-def store_full(what: str, size: int, capacity: int | None, free: int | None) -> Refused:
+def store_full(what: str, size: int, left: Row) -> Refused:
+    """`left` has the columns of `ROOM_LEFT`."""
+    capacity, free = left["capacity"], left["free"]
+    if left["crowds_out"] and size <= free:
+        return Refused(
+            "no-room",
+            f"this {what} takes about {size:,} bytes, and the store is full for you: {free:,} of its "
+            f"{capacity:,} are left, and whoever holds over half of it must leave the last twentieth to the "
+            "others; delete cohorts or jobs, or ask the operator for more space",
+        )
     if free and size <= free:
         return Refused(
             "no-room",

@@ -7,9 +7,9 @@ from kinmul.config import Config
 from kinmul.data.chunks import chunk_bytes, index_bytes
 from kinmul.ledger.database import Database
 from kinmul.ledger.records import room
-from kinmul.ledger.records.cohorts import IS_STAGING, OWN, ROOM_LEFT, TOUCH
+from kinmul.ledger.records.cohorts import IS_STAGING, OWN, TOUCH
 from kinmul.ledger.records.limits import ONE_AT_A_TIME, WITHIN_QUOTA, over_quota
-from kinmul.ledger.records.room import RESERVING, UPLOAD_FITS, store_full
+from kinmul.ledger.records.room import RESERVING, ROOM_LEFT, UPLOAD_FITS, store_full
 
 
 class Upload(NamedTuple):
@@ -99,7 +99,7 @@ class UploadChunks:
             [row] = await self._database.run(_REPLACE, values | limits)
             what = "change to chunks that were sent before"
             if row["refused"] and row["fits"]:
-                raise store_full(what, size, row["capacity"], row["free"])
+                raise store_full(what, size, row)
             if row["refused"]:
                 raise over_quota(what, size, row["stored"], self._quota)
         return bool(row["staging"])

@@ -5,9 +5,9 @@ import msgspec
 from kinmul.config import Config
 from kinmul.ledger.database import Database
 from kinmul.ledger.records import room
-from kinmul.ledger.records.cohorts import OWN, ROOM_LEFT
+from kinmul.ledger.records.cohorts import OWN
 from kinmul.ledger.records.limits import ONE_AT_A_TIME, WITHIN_QUOTA, over_quota
-from kinmul.ledger.records.room import RESERVING, UPLOAD_FITS, store_full
+from kinmul.ledger.records.room import RESERVING, ROOM_LEFT, UPLOAD_FITS, store_full
 from kinmul.planning.plan import CohortFacts
 
 _CHARGE = f"""
@@ -61,7 +61,7 @@ class Views:
         values = {"user": user, "id": cohort_id, "size": size, "quota": self._quota, "room": self._room}
         for row in await self._database.run(_CHARGE, values):
             if row["fits"]:
-                raise store_full("cohort", size, row["capacity"], row["free"])
+                raise store_full("cohort", size, row)
             raise over_quota("cohort", size, row["stored"], self._quota)
 
     async def refund(self, user: str, cohort_id: str, size: int) -> None:
