@@ -158,7 +158,7 @@ class PolicySettings(Section, frozen=True, kw_only=True):
     # On a pool of so many workers, further processes run a coordinator's jobs.
     deputies_from_workers: Annotated[int, Range(1, _MOST_AT_ONCE)] = 64
     queued_jobs_per_user: Annotated[int, Range(1, _MOST_AT_ONCE)] = 2000
-    # Stored for each user; 0 is no limit. It keeps one user from filling the store, a gain that was not
+    # Stored for each user; 0 is no limit. It gives each a share of the store, a gain that was not
     # measured. It is off since no figure suits every site. Set it when users compete for room. See
     # journal/capacity-of-the-first-design.md.
     quota_bytes: Annotated[int, Range(1, _MOST_BYTES, "no limit")] = 0
