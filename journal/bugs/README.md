@@ -10,8 +10,6 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | R20 | [A user who comes under a public name gets only one gateway](R20-public-names-get-one-gateway.md) | a testing model |
 | N1081 | [A block of a large table that goes blank under the running ledger is noticed only after some minutes](N1081-a-block-goes-blank-under-the-running-ledger.md) | a testing model |
 | N1132 | [Small jobs can wait behind larger ones, after 50,000 jobs beside one long job or behind a job that far outlasts its forecast](N1132-small-jobs-can-wait-behind-larger-ones.md) | a reviewing model |
-| N1135 | [Unless the operator sets a quota, one user can fill the store](N1135-one-user-can-fill-the-store.md) | a reviewing model |
-| N1136 | [If the other racks have only a worker or two, a job may not be done until the store is back](N1136-last-tiles-stay-in-one-rack.md) | a testing model |
 | N1138 | [A job waits until something is deleted if later uploads take its room](N1138-a-job-waits-for-room-until-something-is-deleted.md) | a reviewing model |
 | N162 | [An account on a cluster's own machine can use up the ledger's connections](N162-other-programs-ports-are-unbounded.md) | a testing model |
 | N1200 | [Without `--tls`, a relay at a stopped ledger's port can read and change what coordinators ask](N1200-the-bundled-ledger-speaks-no-tls.md) | a reviewing model |
@@ -30,6 +28,8 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
+| N1135 | [Unless the operator sets a quota, one user can fill the store](N1135-one-user-can-fill-the-store.md) | a reviewing model |
+| N1136 | [If the other racks have only a worker or two, a job may not be done until the store is back](N1136-last-tiles-stay-in-one-rack.md) | a testing model |
 | N1133 | [On a pool of two machines, a textbook job waits for a third if one of them spoils every report](N1133-two-machines-and-a-spoiling-checker.md) | a reviewing model |
 | R1425 | [A worker that is down now and then still gets a request about a chunk](R1425-a-worker-that-is-down-gets-requests-for-chunks.md) | a testing model |
 | N1014 | [`--align` gives too low kinships for a joint VCF of over 20 samples that keeps rejected sites as 0/0, or for its `.bed`](N1014-variant-sites-that-go-unseen.md) | a reviewing model |
@@ -583,3 +583,4 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1314 | [`--align` refuses a large typed `.bed` of crossbreds or half-sibs](N1314-typed-herds-are-refused.md) | a testing model |
 | N1640 | [A request that is given up sends a paused worker 24 more bytes](N1640-an-abandoned-request-says-farewell.md) | the suite |
 | N1641 | [A leaving node's archiving outlives its supervisor, and its failure is logged as routine](N1641-the-last-archiving-outlives-its-node.md) | a reviewing model |
+| N1680 | [A batch of requests on damaged cohorts holds up its user's other requests](N1680-requests-on-damaged-cohorts-hold-up-their-user.md) | a testing model |
