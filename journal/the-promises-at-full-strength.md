@@ -8,6 +8,8 @@ of the others lie beside those that are named. No test asserts "within seconds" 
 The tests were first chosen by their names. When their bodies were read, those for A10, B7 and B15 showed something else, and were replaced. A lost `.grm.N.bin` (A26), a cancelled job's tiles (A30) and
 another account's folder (A35) had no test, and got one. None of the named tests measures A20's five times the contents.
 
+Five hold only in part: A2, A19, A40, B6 and B16. For each, a passing test shows the part that holds, and an expected failure in the same row shows the open bug.
+
 We considered bringing the old pages back, which would have doubled the manual. A sentence where its reader looks was enough.
 
 ## Weakened or gone
@@ -15,7 +17,7 @@ We considered bringing the old pages back, which would have doubled the manual. 
 | | what | verdict | page | tests |
 | --- | --- | --- | --- | --- |
 | A1 | a damaged store node heals | mended | store.md | `store/test_catching_up.py -k a_node_with_damaged_files`, `store/test_replicated.py -k a_daemon_that_dies` |
-| A2 | two store nodes serve after a power cut | mended for three nodes; **open** for more ([N1201](bugs/N1201-a-larger-store-waits-for-every-node.md)), and if a ledger node is dead too ([N1380](bugs/N1380-two-ledger-nodes-wait-for-the-third.md)) | store.md | `store/test_two_of_three.py -k two_serve_again`, `open_bugs/test_larger_stores.py -k three_of_four` |
+| A2 | two store nodes serve after a power cut | mended for three nodes; **open** for more ([N1201](bugs/N1201-a-larger-store-waits-for-every-node.md)), and if a ledger node is dead too ([N1380](bugs/N1380-two-ledger-nodes-wait-for-the-third.md)) | store.md | `store/test_two_of_three.py -k two_serve_again`, `open_bugs/test_larger_stores.py -k three_of_four`, `integrity/test_two_ledgers.py -k two_sound_replicas` |
 | A3 | no job waits for a slow worker | mended: exact PCA has three keepers where they fit | pca.md | `steps/test_kept_matrix.py -k of_three_keepers` |
 | A4 | the code | the manual is true | algorithm.md, promises.md 3 | `coordinator/test_parity.py -k every_grid_code_decodes` |
 | A5 | `verify` tests every kind of result | mended; it names what it takes as given | using.md, pca.md, pc-relate.md | `pc_relate/test_job.py -k verify_rechecks_the_components`, `steps/test_weak_components.py -k verify_finds_an_omitted` |
@@ -32,7 +34,7 @@ We considered bringing the old pages back, which would have doubled the manual. 
 | A16 | nodes rejoin | back | failures.md | `ops/test_rejoining.py -k a_node_that_ray_has_dropped`, `ops/postgres_ha/test_etcd_members.py -k each_in_turn`, `store/test_catching_up.py -k an_emptied_node` |
 | A17 | refusals give numbers, in the same words, and only while true | back | using.md, promises.md 7, http.md | `api/test_upkeep.py -k the_quota_refuses_with_its_numbers`, `api/test_privacy.py -k what_is_not_yours`, `history/test_checker.py -k an_upload_may_be_refused` |
 | A18 | connections are bounded and shared | back | http.md | `ops/test_strangers.py -k half_sent_requests`, `api/test_turns.py -k another_user_is_served` |
-| A19 | small jobs pass at once | back; two gaps are **open** ([N1132](bugs/N1132-small-jobs-can-wait-behind-larger-ones.md)) | limits.md | `worker/test_priority.py -k a_product_is_paused`, `worker/test_priority.py -k a_transfer_gives_way` |
+| A19 | small jobs pass at once | back; two gaps are **open** ([N1132](bugs/N1132-small-jobs-can-wait-behind-larger-ones.md)) | limits.md | `worker/test_priority.py -k a_product_is_paused`, `worker/test_priority.py -k a_transfer_gives_way`, `open_bugs/test_long_waits.py -k a_tiny_job_passes` |
 | A20 | room on Ceph | changed on purpose | capacity.md | `store/test_room.py -k replicas_refuse_once` |
 | A21 | data passes through gateways | changed on purpose | operating.md | `deploy/test_firewall.py -k a_job_runs_behind_the_rules` |
 | A22 | retries, withdrawals, and giving an upload up | back | http.md | `api/test_submissions.py -k a_key_outlasts_one_cohort`, `client/test_failures.py -k a_late_copy_of_a_refused`, `ledger/test_derived.py -k giving_up_an_upload` |
@@ -53,7 +55,7 @@ We considered bringing the old pages back, which would have doubled the manual. 
 | A37 | workers on your own Ray | back | ray.md | `engine/test_own_ray.py -k workers_that_ray_has_dropped`, `engine/test_own_ray.py -k workers_follow_rays_nodes`, `ledger/test_known_machines.py -k a_quarantine_outlasts` |
 | A38 | the page saves what `fetch` does; errors as JSON | mended | http.md, using.md | `pc_relate/test_job.py -k the_page_has_the_files`, `cli/test_commands.py -k the_steps_can_be_taken` |
 | A39 | Ray's users can read the token | `up --ray` is refused unless they are trusted ([N913](bugs/N913-rays-users-read-the-token.md)) | ray.md | `ops/test_layout.py -k no_secret_is_put` |
-| A40 | strangers use up connections | **open** again ([N162](bugs/N162-other-programs-ports-are-unbounded.md)) | README.md | `open_bugs/test_local_strangers.py -k callers_without_the_password` |
+| A40 | strangers use up connections | **open** again ([N162](bugs/N162-other-programs-ports-are-unbounded.md)) | README.md, security.md | `deploy/test_firewall.py -k a_job_runs_behind_the_rules`, `open_bugs/test_local_strangers.py -k callers_without_the_password` |
 
 ## Contradictions
 
@@ -64,7 +66,7 @@ We considered bringing the old pages back, which would have doubled the manual. 
 | B3 | `verify` trusts nothing | mended, as A5 | using.md | `pc_relate/test_job.py -k verify_rechecks_an_unrelated_set` |
 | B4 | `/pairs` and `/text` have no hash | the manual is true; the page believes neither | http.md | `api/test_page.py -k neither_pairs_nor_sample_ids`, `api/test_page.py -k a_file_that_a_coordinator_has_changed` |
 | B5 | a damaged store node | mended, as A1 | store.md | `store/test_catching_up.py -k a_node_with_damaged_files` |
-| B6 | without any one node | as A2 | store.md, failures.md | `store/test_two_of_three.py -k two_serve_again` |
+| B6 | without any one node | the manual and the help now name the power cut, which is **open** as in A2 | store.md, failures.md, operating.md | `history/test_replicated.py -k every_role_is_struck`, and those of A2 |
 | B7 | reading while the store is down | the manual is true | promises.md 6 | `history/test_lost_tiles.py -k results_of_many_tiles` |
 | B8 | why a job fails | the manual is true | promises.md 1 | `ledger/test_room.py -k an_answer_that_outgrows`, `coordinator/test_poison_jobs.py -k a_job_that_breaks_every_owner` |
 | B9 | spares, and both inputs | the manual is true | promises.md 3 | `planning/test_planner.py -k spares_are_twelve_percent`, `planning/test_planner.py -k by_default_both_inputs` |
@@ -74,7 +76,7 @@ We considered bringing the old pages back, which would have doubled the manual. 
 | B13 | the help of `cohorts delete` and `groups add` | the help is true | `--help` | `growing/test_appending.py -k a_deletion_spares_a_batch`, `ledger/test_passing_on.py -k a_groups_result_reaches_only_members_to_whom_its_input_was_open` |
 | B14 | exceptions to revoking and erasing | mended for late requests and kept files; the rest is listed | promises.md 7 | `backup/test_accepting.py -k an_old_ledgers_tokens`, `folder/test_conversion.py -k old_files_in_doubt_keep_only` |
 | B15 | memory for millions of markers | the manual is true | limits.md, pca.md | `planning/test_planner.py -k a_million_markers`, `pc_relate/test_arithmetic.py -k millions_of_markers`, `worker/test_long_tallies.py -k two_tallies` |
-| B16 | a large job is never starved | mended; one gap is **open** ([N1138](bugs/N1138-a-job-waits-for-room-until-something-is-deleted.md)) | limits.md | `ledger/test_room.py -k later_jobs_cannot_take_that_room` |
+| B16 | a large job is never starved | mended; one gap is **open** ([N1138](bugs/N1138-a-job-waits-for-room-until-something-is-deleted.md)) | limits.md | `ledger/test_room.py -k later_jobs_cannot_take_that_room`, `open_bugs/test_long_waits.py -k later_cohorts` |
 | B17 | the store's port | mended | security.md | `deploy/test_firewall.py -k a_job_runs_behind_the_rules` |
 | B18 | who can read `cluster.toml` | the manual is true | security.md | `ops/test_machines.py -k the_pools_file_starts_no_other_role` |
 | B19 | the order of starts | mended | failures.md | `ops/test_machines.py -k nodes_started_in_any_order`, `integrity/test_every_order.py -k no_order_of_faults` |

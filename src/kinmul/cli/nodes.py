@@ -53,7 +53,7 @@ def up(
     # and one machine is still one point of failure. Turn it on to try out faults. See
     # journal/ceph-as-the-replicated-store.md.
     replicated: Annotated[
-        bool, typer.Option("--replicated", help="Survive the loss of any one node.")
+        bool, typer.Option("--replicated", help="Go on without any one node, unless all crash at once.")
     ] = False,
     # It also encrypts the API, the gateways and the ledger. It is off since `up` keeps to loopback, browsers
     # would warn, and it takes the distribution's PostgreSQL. Turn it on if strangers share the machine and
