@@ -35,6 +35,7 @@ COPIES, FEWEST_COPIES = 3, 2
 COMMAND_S = 30
 RESTART_AFTER_S = 2
 FAILS_AGAIN_S = 120  # a daemon that fails twice within this time may have damaged files
+CLOCK_STEP_S = 5  # a smaller step back costs less than a restart
 RUN = Path("run")
 
 _SETTINGS: dict[str, object] = {
@@ -156,6 +157,7 @@ class Ceph:
         self._config, self._node, self._children, self._examine = config, node, children, examine
         self._failed_at: dict[str, float] = {}
         self._running: dict[str, tuple[Child, float]] = {}
+        self._booted_at = _time_of_boot()
         self._id = number(node)
         self._cluster = uuid.UUID(bytes=secret(config, "cluster")[:16])
         # It is the same on a new disk, so the OSD needs no removing and adding.
@@ -191,6 +193,7 @@ class Ceph:
 
     def pause(self, seconds: float) -> None:
         self._children.pause(seconds)
+        self._follow_the_clock()
         for part, (child, began) in list(self._running.items()):
             if not child.alive and time.monotonic() > began + RESTART_AFTER_S:
                 log.warning("starting it again, since %s", child.last_words())
@@ -201,6 +204,13 @@ class Ceph:
                     self._failed_at[part] = time.monotonic()
                 self.start(part)
                 return  # an examination pauses too, and may have restarted the others
+
+    def _follow_the_clock(self) -> None:
+        """Ceph's timers go by the time of day, so after a step back they would all stand still for as long."""
+        before, self._booted_at = self._booted_at, _time_of_boot()
+        if (back_s := before - self._booted_at) > CLOCK_STEP_S:
+            log.warning("restarting the daemons, since the clock was set back by %.0f s", back_s)
+            self.signal_daemons(signal.SIGKILL)
 
     def begin(self, name: str, argv: list[str]) -> Child:
         return self._children.start(name, argv, env=self._environment, grace_s=0)
@@ -302,6 +312,11 @@ class Ceph:
     def _key(self, name: str) -> str:
         """As `ceph-authtool` prints it: the kind (AES), a time of creation, the length and the key."""
         return base64.b64encode(struct.pack("<HIIH16s", 1, 0, 0, 16, secret(self._config, name))).decode()
+
+
+def _time_of_boot() -> float:
+    """By the present clock, so it moves when that is set."""
+    return time.time() - time.monotonic()
 
 
 def _address(node: Node) -> str:
