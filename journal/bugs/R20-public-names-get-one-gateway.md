@@ -6,6 +6,9 @@ Status: open. Found by a testing model.
 
 **Cause.** If the operator's certificate has none of the listed names, a coordinator does not know the other gateways' public names. Setting `external.gateway_urls` tells it.
 
+**What was weighed.** Coordinators could tell each other the names under which they are called. But with a wildcard certificate, one user could then send
+everybody's uploads to another host of the institute. The certificate's other names would not say which is whose, and a signature holds for one gateway.
+
 **What is left to try.** Let a client whose gateways are all silent ask another coordinator for URLs.
 
 **Test.** `tests/net/test_own_certificate.py`, expected to fail. With that setting, as the manual asks, it passes.
