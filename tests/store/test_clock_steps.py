@@ -1,4 +1,4 @@
-"""N1700: the replicated store goes on after its machines' clocks were set, as when NTP corrects a time zone."""
+"""N1700: the replicated store goes on after its machines' clocks were set."""
 
 import os
 import struct

@@ -206,7 +206,7 @@ class Ceph:
                 return  # an examination pauses too, and may have restarted the others
 
     def _follow_the_clock(self) -> None:
-        """Ceph's timers go by the time of day, so after a step back they would all stand still for as long."""
+        """Ceph's timers go by the time of day, so they would stand still for as long as it went back."""
         before, self._booted_at = self._booted_at, _time_of_boot()
         if (back_s := before - self._booted_at) > CLOCK_STEP_S:
             log.warning("restarting the daemons, since the clock was set back by %.0f s", back_s)
