@@ -10,5 +10,6 @@ Status: fixed. Found by a testing model.
 The attempt is stored nowhere, so the ledger and the configuration together still give nobody a token. Asking again would not have helped, since the proxy repeats that request too.
 
 **Test.** `tests/client/test_repeating_proxy.py`.
+With the fix undone, both of its tests failed with the refusal.
 
 **Cost.** An administrator who sends the very same request again is shown the token again.

@@ -9,5 +9,6 @@ Status: fixed. Found by a reviewing model.
 **Fix.** Each of the page's requests names one. A caller over HTTP must do so too, since nothing else tells a copy from a deliberate second try.
 
 **Test.** `test_a_proxys_late_copy_of_a_refused_submission_starts_no_job` in `tests/api/test_page.py`.
+With the fix undone it failed, since the copy started the job.
 
 **Cost.** One small row for each such refusal.

@@ -12,5 +12,6 @@ Nothing caught the view's error.
 the coordinator reads it, and refuses the request only if the right store proves it lost. Then the scrub takes that cohort next. A view's choice is read under the same proof, and a refused view is not charged as a copy.
 
 **Test.** `tests/client/test_rotten_cohorts.py`, `test_a_leader_gives_up_on_a_cohort_that_it_cannot_read_itself` in `tests/steps/test_leading.py`, and the last test of `tests/coordinator/test_agreeing.py`.
+With the fix undone all failed: the PCA and the leader went on waiting, counts ended with "no worker answered", and the view gave HTTP 500.
 
 **Cost.** Two reads of one chunk for each such refusal.
