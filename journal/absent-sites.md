@@ -96,8 +96,25 @@ with BOLT-LMM's people and with simulated genomes, in three draws each.
 It found every file that lost 4% of the person's variants or more, and most of those that lost 1% to 3%. It refused no typed file beside strangers, members or a child of two founders.
 It does refuse a typed sibship beside the offspring of its siblings with each other.
 
+## Parts of joint files
+
+Somebody who was cut out of a joint file has 0/0 calls, as a typed person has (N1311). Files of 1, 3 and 30 people out of 2 to 60 founders were tried beside 1 to 100 others, who were typed, joint, filtered or cut out themselves.
+So were typed files with a filter by frequency, a random loss, or a chip's markers. The people were BOLT-LMM's, simulated ones with an Fst of 0 and 0.1, and msprime's Africans and Europeans.
+
+| option | verdict |
+| --- | --- |
+| read `##bcftools_viewCommand` or INFO's AN | no: they say that samples were cut, but not from what, and a `.bed` has neither |
+| refuse whatever lacks the other's rare variants above all | no: that is every imputed or filtered file |
+| that, if its people also carry too many of the rare variants that it lists | chosen. Among typed people a rare variant's carrier is anybody by chance, also beside a single person. The excess must be half of what the absent sites predict |
+| tell the rarer variants by their number of carriers | wrong: a typed trio with a random loss was refused beside one member's duplicate. The share of 0/1 calls that is lost is now compared with that of 1/1 calls |
+| let `--absent ref` fill every file in doubt | wrong: it filled a typed, filtered person beside a joint file. It now fills one only if no other could be meant |
+
+It found nearly every file of up to five founders beside eight strangers or more, and most of up to 20. Random losses and sparse chips passed. Filtered people of the same ancestry were refused in a few draws, and foreigners in up to half.
+
 ## What is not found
 
+- Part of a joint file whose only partner is one or two people with few rare variants, or one of the panel's own.
+- One person cut out of a couple's file, if both cohorts count the rarer allele.
 - A loss that leaves fewer than 20 telling sites, as in a file of a few thousand markers.
 - Among rejected candidates, a loss of up to 3% in a file of many small families. That moves a kinship by up to 0.005.
 - PLINK 1's file of variant sites beside a typed one from PLINK 1, if the markers have no rare alleles. That was so only in simulations with flat frequencies.

@@ -1,11 +1,13 @@
 # N1315: A joint VCF of over 20 lines without any heterozygous call may not be filled by `--absent ref`, so NSNP is too low and IBS0 is off
 
-Status: open. Found by a testing model.
+Status: fixed. Found by a testing model.
 
-**How it showed.** Files of 60 and 25 wholly inbred lines were compared at 20,053 of their 21,484 sites. With an inbreeding of 0.95, all were.
+**How it showed.** Files of 60 and 25 wholly inbred lines were compared at 20,053 of their 21,484 sites. Without the option they were not refused, nor were files of 2 or 8 lines beside one.
 
-**Cause.** A file's kind is judged by its variants in a single copy, and such lines have none.
+**Cause.** A file's kind is judged by its variants in a single copy, and such lines have none. The share that would be lost was counted in 0/1 calls, of which they have none either.
 
-**What is left to try.** Count a line as one haplotype in `Spectrum`. That is untried. It would also refuse typed panels of lines that lack their monomorphic markers.
+**Fix.** A cohort with under half of the 0/1 calls that its frequencies predict is inbred, and each line counts as one haplotype. Losses, and a filter's traces, are counted in the calls that the lines' hybrids would have.
 
-**Test.** `test_a_joint_file_of_sixty_inbred_lines_is_filled_beside_fewer` in `tests/genotypes/test_hidden_variant_sites.py`.
+**Cost.** A chip of up to about 60 lines that lacks its monomorphic markers needs `--absent missing` or `--extract`, as one of people does. A filter that took under a tenth of the sites of up to 25 lines is mostly not found, and `--absent ref` fills those.
+
+**Test.** `test_a_joint_file_of_inbred_lines_is_refused_or_filled_and_a_chip_is_not` and the next in `tests/genotypes/test_hidden_variant_sites.py`.

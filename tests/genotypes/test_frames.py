@@ -1,5 +1,8 @@
 """The labels of pandas and xarray inputs are used."""
 
+import sys
+from types import ModuleType
+
 import numpy as np
 import pandas as pd
 import pytest
@@ -118,3 +121,9 @@ def test_sgkits_contigs_are_chromosomes_if_they_have_names():
     numbered = placed(variant_contig=[0] * 19 + [1]).assign_attrs(contigs=["1", "X"])
     for array in (numbered, placed(variant_contig=["1"] * 19 + ["X"])):
         assert np.array_equal(codes(open_source(array, autosomes_if_known=True)), DATA.calls[:, :19])
+
+
+@pytest.mark.parametrize("library", ["pandas", "xarray"])
+def test_an_array_is_read_while_another_thread_is_importing_a_library_of_frames(monkeypatch, library):
+    monkeypatch.setitem(sys.modules, library, ModuleType(library))
+    assert open_source(np.eye(3, dtype=int)).markers == 3

@@ -1,6 +1,5 @@
 """Files of variant sites that do not show it by themselves, and sites that are absent for other reasons."""
 
-from contextlib import suppress
 from dataclasses import replace
 
 import numpy as np
@@ -21,7 +20,7 @@ from tests.genotypes.test_joint_files import (
     people,
     with_rejected_candidates,
 )
-from tests.genotypes.writers import as_plink_1, codes, variant_sites, write
+from tests.genotypes.writers import as_plink_1, codes, study, variant_sites, write
 from tests.open_bugs.marker import BugShows, open_bug
 
 
@@ -192,6 +191,8 @@ def cut_out(folder, count, founders):
 
 def test_a_person_who_was_cut_out_of_a_trios_file_is_refused_or_filled(tmp_path):
     her, panel = cut_out(tmp_path, 3, 2)
+    joint = write(variant_sites(people(100, seed=2)), tmp_path / "joint.vcf")
+    assert open_inputs(her, joint, align=True, absent="ref")[0].report["absent_sites_taken_for_ref"]
     with pytest.raises(Refused, match="only variant sites"):
         open_inputs(her, panel, align=True)
     assert_whole(open_inputs(her, panel, align=True, absent="ref")[0], people(1))
@@ -199,11 +200,32 @@ def test_a_person_who_was_cut_out_of_a_trios_file_is_refused_or_filled(tmp_path)
     assert open_inputs(write(typed, her), panel, align=True)[0].markers == len(typed.markers)
 
 
-@open_bug("N1311")
-def test_so_is_one_who_was_cut_out_of_a_file_of_five_founders(tmp_path):
-    with suppress(Refused):
-        if open_inputs(*cut_out(tmp_path, 5, 5), align=True)[0].markers < SITES:
-            raise BugShows
+@pytest.mark.parametrize(("count", "founders", "others"), [(5, 5, 100), (10, 10, 100), (3, 2, 10), (3, 2, 1)])
+@pytest.mark.parametrize("suffix", [".vcf", ".bed"])
+def test_so_is_one_of_more_founders_or_beside_fewer_people(tmp_path, count, founders, others, suffix):
+    her = write(variant_sites(people(count, founders)).take([0]), tmp_path / f"her{suffix}")
+    panel = write(people(others, seed=2), tmp_path / "panel.bed")
+    for inputs in (her, panel), [Stored(open_source(each)) for each in (panel, her)]:
+        with pytest.raises(Refused, match="only variant sites"):
+            open_inputs(*inputs, align=True)
+    assert_whole(open_inputs(her, panel, align=True, absent="ref")[0], people(1))
+    assert open_inputs(her, panel, align=True, absent="missing")[0].markers == open_source(her).markers
+    typed = people(1).take(columns=FREQUENCIES > 0.03)
+    assert open_inputs(write(typed, her), panel, align=True)[0].markers == len(typed.markers)
+
+
+@pytest.mark.parametrize("others", [1, 5], ids=["cut out too", "a joint file"])
+def test_ref_does_not_guess_whether_it_also_means_a_person_who_was_cut_out(tmp_path, others):
+    her, them = variant_sites(people(5)).take([0]), variant_sites(people(5, seed=2)).take(slice(others))
+    paths = write(her, tmp_path / "her.vcf"), write(them, tmp_path / "them.vcf")
+    with pytest.raises(Refused, match="only variant sites"):
+        open_inputs(*paths, align=True)
+    with pytest.raises(Refused, match="bcftools view -c1"):
+        open_inputs(*paths, align=True, absent="ref")
+    paths = write(variant_sites(her), paths[0]), write(variant_sites(them), paths[1])
+    whole = np.vstack([people(1).calls, people(others, seed=2).calls])
+    found = np.vstack([codes(each) for each in open_inputs(*paths, align=True, absent="ref")])
+    assert sorted(found.T.tolist()) == sorted(whole[:, whole.any(axis=0)].T.tolist())
 
 
 @pytest.mark.parametrize("count", [8, 25])
@@ -225,10 +247,81 @@ def test_a_chip_of_crossbreds_that_lacks_markers_at_random_passes(tmp_path):
         assert open_inputs(herd, others, align=True, absent=absent)[0].markers == kept.sum()
 
 
-@open_bug("N1315")
-def test_a_joint_file_of_sixty_inbred_lines_is_filled_beside_fewer(tmp_path):
-    sides = [people(60), people(8, seed=2)]
-    sides = [replace(side, calls=2 * (side.calls > 0)) for side in sides]
-    paths = [write(variant_sites(side), tmp_path / f"{at}.vcf") for at, side in enumerate(sides)]
-    if "dropped_unshared" in open_inputs(*paths, align=True, absent="ref")[1].report:
-        raise BugShows
+@pytest.mark.parametrize("others", [1, 8])
+def test_a_large_familys_bed_is_no_typed_herd_beside_another_familys_variant_sites(tmp_path, others):
+    herd, family = people(120, 4), people(3 * others, 2, seed=2)
+    for side in herd, family:
+        side.markers[::3] = [marker._replace(counted="A", other="T") for marker in side.markers[::3]]
+    paths = (
+        write(variant_sites(herd), tmp_path / "herd.bed"),
+        write(variant_sites(family), tmp_path / "b.vcf"),
+    )
+    varying = np.vstack([herd.calls, family.calls]).any(axis=0) & (np.arange(SITES) % 3 > 0)
+    assert open_inputs(*paths, align=True, absent="ref")[0].markers == varying.sum()
+
+
+@pytest.mark.parametrize("count", [25, 26, 27, 28])
+@pytest.mark.parametrize("suffix", [".bed", ".pgen", ".vcz"])
+def test_keep_hides_no_files_kind_whatever_fills_its_last_byte(tmp_path, count, suffix):
+    family, panel = people(count, 4), write(people(50, seed=2), tmp_path / "panel.bed")
+    joint, keep = write(variant_sites(family), tmp_path / f"joint{suffix}"), ["s1-0", "s2-0", "s2-1"]
+    with pytest.raises(Refused, match="only variant sites"):
+        open_inputs(joint, panel, align=True, keep=keep)
+    assert_whole(open_inputs(joint, panel, align=True, keep=keep, absent="ref")[0], family.take([0]))
+
+
+def lines(count, seed=1):
+    haplotypes = np.random.default_rng(seed).random((count, SITES)) < FREQUENCIES
+    return replace(people(count, seed=seed), calls=2 * haplotypes.astype(np.uint8))
+
+
+@pytest.mark.parametrize("count", [2, 25, 60])
+@pytest.mark.parametrize("others", [1, 8])
+def test_a_joint_file_of_inbred_lines_is_refused_or_filled_and_a_chip_is_not(tmp_path, count, others):
+    ours, theirs = lines(count), lines(others, seed=2)
+    joint, other = write(variant_sites(ours), tmp_path / "a.vcf"), write(theirs, tmp_path / "b.vcf")
+    with pytest.raises(Refused, match="only variant sites"):
+        open_inputs(joint, other, align=True)
+    varying = np.vstack([ours.calls, theirs.calls]).any(axis=0)
+    found = open_inputs(joint, write(variant_sites(theirs), tmp_path / "c.vcf"), align=True, absent="ref")
+    assert found[0].markers == varying.sum()
+    chip = write(ours.take(columns=slice(4000)), tmp_path / "chip.vcf")
+    for absent in None, "ref":
+        assert open_inputs(chip, other, align=True, absent=absent)[0].markers == 4000
+
+
+def test_sites_that_were_filtered_from_inbred_lines_do_not_become_reference(tmp_path):
+    passed = np.random.default_rng(7).random(SITES) > 0.08
+    sides = variant_sites(lines(60).take(columns=passed)), variant_sites(lines(8, seed=2))
+    paths = [write(side, tmp_path / f"{at}.vcf") for at, side in enumerate(sides)]
+    with pytest.raises(Refused, match="as if a filter had removed"):
+        open_inputs(*paths, align=True, absent="ref")
+
+
+@pytest.mark.parametrize(("count", "suffix"), [(600, ".vcf"), (2100, ".bed")])
+def test_a_large_joint_file_is_refused_or_filled_beside_another_ancestry(tmp_path, count, suffix):
+    random, ours, foreigners = np.random.default_rng(7), people(count), people(4, seed=2)
+    foreign = (random.random(SITES) < 0.3) & (FREQUENCIES < 0.1)
+    ours.calls[:, foreign] = 0
+    ours.calls[1:, (FREQUENCIES < 0.004) & ~foreign] = 0
+    ours.calls[0, (FREQUENCIES < 0.004) & ~foreign] = 1
+    panel = write(variant_sites(ours), tmp_path / f"panel{suffix}")
+    with pytest.raises(Refused, match="only variant sites"):
+        open_inputs(panel, write(foreigners, tmp_path / "b.vcf"), align=True)
+    found = open_inputs(panel, write(variant_sites(foreigners), tmp_path / "b.vcf"), align=True, absent="ref")
+    assert found[0].markers == np.vstack([ours.calls, foreigners.calls]).any(axis=0).sum()
+    natives = write(replace(foreigners, calls=foreigners.calls * ~foreign), tmp_path / "b.vcf")
+    assert open_inputs(panel, natives, align=True)[0].markers == ours.calls.any(axis=0).sum()
+
+
+@open_bug("N1603")
+def test_plink_1s_trio_passes_on_a_panel_of_very_common_markers(tmp_path):
+    random = np.random.default_rng(7)
+    calls = random.binomial(2, random.uniform(0.3, 0.7, 20_000), (53, 20_000))
+    calls[2] = random.binomial(1, calls[:2] / 2).sum(axis=0)
+    data = replace(study(53, 20_000), calls=calls)
+    trio = write(as_plink_1(data.take(slice(3), slice(15_000)), from_ped=False)[0], tmp_path / "trio.bed")
+    try:
+        open_inputs(trio, write(data.take(slice(3, None)), tmp_path / "panel.vcf"), align=True)
+    except Refused:
+        raise BugShows from None

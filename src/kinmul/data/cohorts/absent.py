@@ -10,6 +10,7 @@ from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import replace
 from itertools import compress
+from operator import or_
 
 import numpy as np
 from numpy.typing import NDArray
@@ -38,6 +39,8 @@ from kinmul.errors import Refused
 _SOME = "samples_without_ref_calls"  # in a report, if other samples have them
 _FILLED = "absent_calls_taken_for_ref"
 _JUDGED_SINGLY = 3  # samples with many gaps. So few hardly predict each other's 0/0 calls
+
+Side = tuple[Source, Source, Alignment]  # a cohort, the other, and the columns that they share
 
 
 def settle_calls(source: Source, reading: Reading) -> Source:
@@ -150,19 +153,24 @@ def settle_sites(
         return a, b, found
     turned = replace(found, a_columns=found.b_columns, b_columns=found.a_columns)
     sides = (a, b, found), (b, a, turned)
-    lacking = [_lacks_sites(*each, reading) and not _is_typed_herd(*each) for each in sides]
+    lacking = [_lacks_sites(*each, reading) and not _is_typed_herd(*each, reading) for each in sides]
+    doubtful = _in_doubt(sides, lacking, reading)
     if not (a.labels.names_counted_alleles and b.labels.names_counted_alleles):
-        for each in compress(sides, lacking):
+        for each in compress(sides, map(or_, lacking, doubtful)):
             _refuse_without_reference(*each)
         return a, b, found
-    if reading.absent == "ref" and not any(lacking):
+    if reading.absent == "ref" and not any(lacking) and not all(doubtful):
         lacking = [
-            not a_is_fixed and _could_be_meant(*sides[0], reading),
-            _could_be_meant(*sides[1], reading),
+            doubtful[0] or (not a_is_fixed and _could_be_meant(*sides[0], reading)),
+            doubtful[1] or _could_be_meant(*sides[1], reading),
         ]
+    elif any(doubtful):
+        raise _may_be_cut_out(*sides[doubtful.index(True)][:2], reading)
     if lacking[0] and a_is_fixed:
         _refuse_too_few_sites(a, b, reading)
-    left = _with_absent_sites(a, b, found, reading) if lacking[0] and not a_is_fixed else a
+    lacking[0] = not a_is_fixed and (lacking[0] or _lacks_foreigners_sites(*sides[0], reading))
+    lacking[1] = lacking[1] or _lacks_foreigners_sites(*sides[1], reading)
+    left = _with_absent_sites(a, b, found, reading) if lacking[0] else a
     right = _with_absent_sites(b, a, turned, reading) if lacking[1] else b
     return left, right, found if left is a and right is b else None
 
@@ -180,12 +188,65 @@ def _lacks_sites(side: Source, other: Source, found: Alignment, reading: Reading
     )
 
 
-def _is_typed_herd(side: Source, other: Source, found: Alignment) -> bool:
+def _in_doubt(sides: Sequence[Side], lacking: list[bool], reading: Reading) -> list[bool]:
+    """Which look like parts of joint files. So do typed foreigners who were filtered by frequency."""
+    absent = [
+        _lost_rare_sites(*sides[at], reading) if _is_small(sides[at][0]) and not lacking[at] else []
+        for at in (0, 1)
+    ]
+    if all(absent) and all(side.samples <= FEW for side, _, _ in sides):  # each hides the other's excess
+        return [True, True]
+    return [
+        bool(absent[at]) and _is_better_filled(*sides[at], absent[at], other_lacks_sites=lacking[1 - at])
+        for at in (0, 1)
+    ]
+
+
+def _is_small(side: Source) -> bool:
+    most = SMALL_STUDY if is_from_caller(side) else FEW
+    return bool(side.steps) and side.samples <= side.steps[0].samples <= most and not side.stands_in
+
+
+def _lacks_foreigners_sites(side: Source, other: Source, found: Alignment, reading: Reading) -> bool:
+    """A large joint file has nearly all variants of its own ancestry, but not those of another."""
+    if side.samples <= FEW or not _lost_rare_sites(side, other, found, reading):
+        return False
+    return variant_sites.has_only_variant_sites(side)
+
+
+def _lost_rare_sites(side: Source, other: Source, found: Alignment, reading: Reading) -> list[int]:
+    """The columns of the other cohort that `side` lacks, if those are its rarer variants above all."""
+    if reading.absent == "missing" or _recorded(side) or len(found.b_columns) == other.markers:
+        return []
+    absent = _absent_markers(side, other, reading)[0]
+    return absent if absent and variant_sites.loses_rare_variants(_predicted(other), absent) else []
+
+
+def _is_better_filled(
+    side: Source, other: Source, found: Alignment, absent: list[int], *, other_lacks_sites: bool
+) -> bool:
+    own, theirs = side.count_codes(), _predicted(other)
+    shared = variant_sites.counting_other(own[found.a_columns], found.swapped), theirs[found.b_columns]
+    if other_lacks_sites:  # then its people are 0/0 at the sites that only these list
+        alone = np.delete(own, found.a_columns, axis=0)
+        zeros = np.tile([theirs[0].sum(), 0, 0, 0], (len(alone), 1))
+        shared = np.vstack([shared[0], alone]), np.vstack([shared[1], zeros])
+    return variant_sites.is_better_filled(*shared, theirs[absent])
+
+
+def _is_typed_herd(side: Source, other: Source, found: Alignment, reading: Reading) -> bool:
     """Crossbreds and half-sibs have a family's excess of 0/1 calls, but their chips lack sites at random."""
     least = SMALL_STUDY if side.labels.names_counted_alleles else FEW
     if is_from_caller(side) or side.samples <= least or _recorded(side):
         return False
-    return len(found.b_columns) < other.markers and variant_sites.lacks_sites_at_random(other, found)
+    absent = np.delete(np.arange(other.markers), found.b_columns).tolist()
+    if absent and side.labels.names_counted_alleles and other.labels.names_counted_alleles:
+        absent = _absent_markers(side, other, reading)[0]  # without those that aligning finds ambiguous
+    return bool(absent) and variant_sites.lacks_sites_at_random(_predicted(other), absent)
+
+
+def _predicted(other: Source) -> Counts:
+    return variant_sites.predictors(other).count_codes()
 
 
 def _has_lost_samples(side: Source, other: Source, found: Alignment) -> bool:
@@ -202,7 +263,7 @@ def _lacks_rare_sites(side: Source, other: Source, found: Alignment, reading: Re
     """Weak evidence, since a typed cohort that was filtered by frequency looks the same."""
     if not is_from_caller(side) or (samples := side.steps[0].samples) > SMALL_STUDY:
         return False
-    counts = variant_sites.predictors(other).count_codes()
+    counts = _predicted(other)
     absent = _absent_markers(side, other, reading)[0]
     return variant_sites.lacks_rare_sites(samples, counts[found.b_columns], counts[absent])
 
@@ -279,6 +340,7 @@ def _absent_markers(
         for base in range(len(ours[at].other))
     }
     chromosomes = {chromosome for chromosome, _ in listed}
+    by_alleles = side.labels.names_counted_alleles and other.labels.names_counted_alleles
     # Loadings, and a cohort that is appended to, have not been through these lists.
     extract, exclude = marker_names(reading.extract), marker_names(reading.exclude) or ()
     unlisted = [
@@ -286,7 +348,7 @@ def _absent_markers(
         for at, (place, marker) in enumerate(zip(their_places, theirs, strict=True))
         if place[0] in chromosomes and marker.position and place not in unknown
         if (extract is None or marker.name in extract) and marker.name not in exclude
-        if not any(could_be_same(marker, each) for each in listed.get(place, ()))
+        if not any(not by_alleles or could_be_same(marker, each) for each in listed.get(place, ()))
     ]
     absent = [at for at in unlisted if their_places[at] not in left_out]
     return absent, len(unlisted) - len(absent)
@@ -334,8 +396,7 @@ def _would_be_missed(side: Source, other: Source, absent: list[int]) -> bool:
     """Whether leaving out these columns of the other cohort, which `side` lacks, could move a kinship."""
     if min(side.samples, side.steps[0].samples) <= FEW:
         return True
-    heterozygous = variant_sites.predictors(other).count_codes()[:, 1]
-    return bool(heterozygous[absent].sum() > MOST_LOST * heterozygous.sum())
+    return variant_sites.shares_of_variants(_predicted(other), absent)[0] > MOST_LOST
 
 
 def _refuse_without_reference(side: Source, other: Source, found: Alignment) -> None:
@@ -435,6 +496,17 @@ def _ambiguous(finding: str, *, with_gaps: bool) -> Refused:
         "bad-input",
         f"{finding}, so it seems to hold only variant sites, as callers write them, and relatives would be "
         f"missed; pass --absent ref if {absent} mean 0/0, or --absent missing if they are unknown",
+    )
+
+
+def _may_be_cut_out(side: Source, other: Source, reading: Reading) -> Refused:
+    finding = f"{side.name} lacks the rarer variants of {other.name} above all"
+    if reading.absent is None:
+        return _ambiguous(finding, with_gaps=False)
+    return Refused(
+        "bad-input",
+        f"{finding}, so --absent ref may mean either cohort or both; if it is part of a joint file, drop its "
+        "0/0 lines (`bcftools view -c1`), and if it was filtered by frequency, --extract its sites",
     )
 
 

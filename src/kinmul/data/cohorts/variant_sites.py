@@ -15,7 +15,7 @@ from kinmul.data.cohorts.alignment import FEW, Alignment
 from kinmul.data.cohorts.source import Source
 from kinmul.data.endings import READERS
 from kinmul.data.labels import UNKNOWN_ALLELE, Marker, SourceLabels, places, recorded_autosomes
-from kinmul.data.packing import MISSING, count_by_sample
+from kinmul.data.packing import MISSING, count_by_sample, pack
 from kinmul.data.panel import Slab
 from kinmul.data.tallies import HETS, SKIPPED
 
@@ -35,7 +35,9 @@ _SEVERAL = 5  # samples, of whom one nearly always carries a common variant
 _KIN = 0.2  # of the variants that one sample alone has. Whoever carries more of them may descend from her
 _SCARCE = 8  # times fewer sites than a rough prediction are next to none
 _OF_A_FAMILY = 0.35  # of a file's rare variants. One of a trio has half, and a typed foreigner fewer
+_RARE = 0.1  # carriers that a rare variant is expected to have among some samples
 _FOREIGN = 3  # times as often may another ancestry be 1/1 where no founder has a variant as where one has
+_DRIFTED = 0.1  # of its 1/1 calls it may have at its own variants, for each such share of its 0/1 calls
 _STRAY = 0.05  # 0/0 calls for each 0/1 call. Splitting multi-allelic sites makes a few
 _BLOCKS = frozenset({"<NON_REF>", "<*>", UNKNOWN_ALLELE})  # the ALT of a gVCF's line for a whole region
 
@@ -46,17 +48,17 @@ Flags = NDArray[np.bool_]
 class Spectrum:
     """How many sites have each number of copies of the counted allele among a cohort's samples."""
 
-    def __init__(self, samples: int, *, from_caller: bool = False) -> None:
+    def __init__(self, samples: int, *, from_caller: bool = False, is_missed: bool = False) -> None:
+        """`is_missed` says that another cohort has many variants at the sites that these samples lack."""
         self._samples, self._sites = samples, Counter[int]()
-        self._any_loss_matters = samples <= (SMALL_STUDY if from_caller else FEW)
+        self._any_loss_matters = is_missed or samples <= (SMALL_STUDY if from_caller else FEW)
         self._heterozygous, self._expected = 0, 0.0  # calls, and those that the frequencies predict
 
     def add(self, by_marker: Counts) -> "Spectrum":
         by_marker = by_marker[by_marker[:, :MISSING].any(axis=1)]
-        counted, alleles = copies(by_marker), 2 * by_marker[:, :MISSING].sum(axis=1)
-        self._sites.update(counted.tolist())
+        self._sites.update(copies(by_marker).tolist())
         self._heterozygous += int(by_marker[:, 1].sum())
-        self._expected += float((counted * (1 - counted / alleles)).sum())
+        self._expected += float(_predicted_heterozygous(by_marker).sum())
         return self
 
     def is_cut_off(self, margin: float = 10) -> bool:
@@ -74,14 +76,18 @@ class Spectrum:
         """
         never, once, twice = self._by_haplotypes(repeats)
         expected = min(once, once**2 / (2 * twice + 2))  # the cap is for crosses, which have few homozygotes
-        matters = self._any_loss_matters or once * repeats > MOST_LOST * self._heterozygous
+        differences = self._expected if _is_inbred(self._heterozygous, self._expected) else self._heterozygous
+        matters = self._any_loss_matters or once * repeats > MOST_LOST * differences
         return matters and expected >= EVIDENCE and margin * never < expected
 
     def repeats(self) -> float:
         """How often, at least, the samples repeat each of their founders' haplotypes.
 
         With h haplotypes, the samples' own frequencies predict 1/h fewer heterozygous calls than they have.
+        An inbred line has one haplotype twice.
         """
+        if _is_inbred(self._heterozygous, self._expected):
+            return 2
         if not self._heterozygous:
             return 1
         excess = 1 - self._expected / self._heterozygous - _CHANCE / math.sqrt(self._heterozygous)
@@ -100,11 +106,13 @@ class Survey:
 
     def __init__(self, samples: int, file: str) -> None:
         self._samples, self._from_caller = samples, file.endswith(FROM_CALLERS)
+        self._filler = pack(np.zeros((1, samples % 4 or 4), np.uint8))[0, 0]  # a .bed's own looks like 1/1
         self._spectrum, self._has_uncalled_blocks = Spectrum(samples, from_caller=self._from_caller), False
 
     def add(self, slab: Slab) -> Slab:
         if self._samples <= MANY or self._from_caller:  # a slab's rows are markers
             usable = np.delete(slab.calls, list(slab.flaws), axis=0)
+            usable[:, -1] |= self._filler
             self._spectrum.add(count_by_sample(usable, self._samples))
         if self._from_caller and (rows := [row for row in blocks(slab.markers) if row not in slab.flaws]):
             self._has_uncalled_blocks |= bool(
@@ -167,6 +175,16 @@ def has_few_founders(side: Source) -> bool:
     return _spectrum(side, counts[copies(counts) > 0]).is_cut_off()
 
 
+def has_only_variant_sites(side: Source) -> bool:
+    """Whether it has variants in a single copy, and next to no site without one, however large it is."""
+    counts = predictors(side).count_codes()
+    if side.samples > PREDICTORS:
+        if np.count_nonzero(_carriers(counts) <= 1) < EVIDENCE:
+            return False
+        counts = side.count_codes()
+    return Spectrum(side.samples, is_missed=True).add(counts).is_cut_off()
+
+
 def _spectrum(side: Source, by_marker: Counts) -> Spectrum:
     return Spectrum(side.samples, from_caller=is_from_caller(side)).add(by_marker)
 
@@ -186,7 +204,7 @@ def lacks_sites(side: Source, other: Source, found: Alignment) -> bool:
         return False
     own, theirs = own[found.a_columns], predictors(other).count_codes()[found.b_columns]
     # Either cohort may be the one that counts ALT, since PLINK 1 counts the rarer allele.
-    views = (own, _counting_other(theirs, found.swapped)), (_counting_other(own, found.swapped), theirs)
+    views = (own, counting_other(theirs, found.swapped)), (counting_other(own, found.swapped), theirs)
     return any(_lacks_shared_sites(*view, side.samples, other.samples) for view in views)
 
 
@@ -198,7 +216,7 @@ def _lacks_outsiders_variants(side: Source, other: Source, found: Alignment, own
     """
     repeats, own = _spectrum(side, own).repeats(), own[found.a_columns]
     unseen, single = (copies(own) == 0) & (own[:, 0] > 0), _in_one_haplotype(own, repeats)
-    theirs = _counting_other(predictors(other).count_codes()[found.b_columns], found.swapped)
+    theirs = counting_other(predictors(other).count_codes()[found.b_columns], found.swapped)
     if _SCARCE * copies(theirs[unseen]).sum() >= copies(theirs[single]).sum():
         return False
     any_loss_matters = is_from_caller(side) and side.samples <= SMALL_STUDY
@@ -208,7 +226,7 @@ def _lacks_outsiders_variants(side: Source, other: Source, found: Alignment, own
         return _beyond_errors(copies(theirs) / other.samples > 2 * repeats / side.samples, single) >= EVIDENCE
     other = predictors(other)
     worst_off = _heterozygous_at(other, np.delete(np.arange(other.markers), found.b_columns)).argmax()
-    hers = _counting_other(_some(other, [int(worst_off)]).count_codes()[found.b_columns], found.swapped)
+    hers = counting_other(_some(other, [int(worst_off)]).count_codes()[found.b_columns], found.swapped)
     of_strangers = _apart_from_kin(side.take(found.a_columns), single, single & (copies(hers) > 0))
     expected = max(of_strangers, 2 * _beyond_errors(hers[:, 2] > 0, single))
     return bool(expected >= EVIDENCE and _SCARCE * np.count_nonzero(copies(hers[unseen])) < expected)
@@ -251,7 +269,7 @@ def _names_lone_alleles(source: Source) -> bool:
     return 10 * sum(marker.counted == "0" for marker in source.labels.markers or ()) > source.markers
 
 
-def _counting_other(counts: Counts, swapped: Sequence[bool]) -> Counts:
+def counting_other(counts: Counts, swapped: Sequence[bool]) -> Counts:
     return np.where(np.array(swapped)[:, None], counts[:, [2, 1, 0, MISSING]], counts)
 
 
@@ -277,19 +295,26 @@ def causes_of_absence(
     """The shares of the other cohort's variants that a filter took from the file, and that it never had.
 
     People are 1/1 less often for the variants that none of its founders has than for those that one has.
-    So many more 1/1 calls in the `absent` columns are a filter's doing.
+    So many more 1/1 calls in the `absent` columns are a filter's doing, unless yet more 0/1 calls come with
+    them, as another ancestry's own variants do.
     """
     if side.samples < _SEVERAL:
         return 0, 1
-    theirs = predictors(other).count_codes()
+    theirs = _as_outbred(predictors(other).count_codes())
     lacking, shared = theirs[absent], theirs[found.b_columns]
-    repeats, own = _spectrum(side, own).repeats(), own[found.a_columns]
-    single = shared[_in_one_haplotype(own, repeats) | (own[:, 1] + own[:, 2] == 1)]  # an inbred line's is 1/1
-    sites = [np.count_nonzero(each[:, 2]) for each in (lacking, single)]
+    spectrum = Spectrum(side.samples, is_missed=True).add(own)
+    repeats, own = spectrum.repeats(), own[found.a_columns]
+    single = shared[_in_one_haplotype(own, repeats) | (_carriers(own) == 1)]  # an inbred line's is 1/1
+    sites = [np.minimum(each[:, 2], 1).sum() for each in (lacking, single)]
     is_clear = sites[0] - _FOREIGN * sites[1] > _CHANCE * math.sqrt(sum(sites))
     totals = np.maximum(lacking.sum(axis=0) + shared.sum(axis=0), 1)
     excess = max(0, lacking[:, 2].sum() - _FOREIGN * single[:, 2].sum()) if is_clear else 0
-    return float(excess / totals[2]), float(single[:, 1:3].sum() / totals[1])
+    _, ones, twos, _ = lacking.sum(axis=0) / totals
+    never_seen = single[:, 1:3].sum() / totals[1]
+    foreign = ones - twos - never_seen  # unless a filter by frequency took those, and the single copies too
+    if foreign <= max(MOST_LOST, never_seen, twos / 4) or not spectrum.is_cut_off():
+        foreign = 0
+    return float(max(0, excess / totals[2] - _DRIFTED * foreign)), float(never_seen + foreign)
 
 
 def lacks_common_sites(samples: int, shared: Counts, absent: Counts) -> bool:
@@ -307,12 +332,11 @@ def lacks_common_sites(samples: int, shared: Counts, absent: Counts) -> bool:
     return lacking / (listed + lacking) > max(0.1, 0.8 * len(absent) / (len(shared) + len(absent)))
 
 
-def lacks_sites_at_random(other: Source, found: Alignment) -> bool:
-    """Whether the other cohort is hardly more often 0/0 at its unshared sites than at the shared ones."""
-    counts = predictors(other).count_codes().astype(float)
-    shared = counts[found.b_columns].sum(axis=0)
-    unshared = counts.sum(axis=0) - shared
-    return bool(shared[0] > shared[1] / 4 and unshared[0] * shared[1] < 1.5 * shared[0] * unshared[1])
+def lacks_sites_at_random(theirs: Counts, absent: Sequence[int]) -> bool:
+    """Whether the other cohort is hardly more often 0/0 at the absent sites, nor less often 1/1."""
+    lost = theirs[absent].sum(axis=0).astype(float)
+    kept, (ones, twos) = theirs.sum(axis=0) - lost, shares_of_variants(theirs, absent)
+    return bool(kept[0] > kept[1] / 4 and lost[0] * kept[1] < 1.5 * kept[0] * lost[1] and 2 * twos > ones)
 
 
 def has_too_many_rare_variants(own: Counts, theirs: Counts) -> bool:
@@ -325,6 +349,34 @@ def has_too_many_rare_variants(own: Counts, theirs: Counts) -> bool:
     return bool(carried >= EVIDENCE and carried > _OF_A_FAMILY * rare.sum())
 
 
+def loses_rare_variants(theirs: Counts, absent: Sequence[int]) -> bool:
+    """Whether a file lacks another cohort's rarer variants above all, and enough of them to matter."""
+    ones, twos = shares_of_variants(theirs, absent)
+    by_chance = ones * _as_outbred(theirs)[:, 2].sum()  # so many 1/1 calls would be lost with the 0/1 calls
+    return bool(
+        by_chance >= EVIDENCE
+        and ones - twos > max(MOST_LOST, ones / 3, _CHANCE * ones / math.sqrt(by_chance))
+    )
+
+
+def is_better_filled(own: Counts, theirs: Counts, absent: Counts) -> bool:
+    """Whether some samples resemble another cohort's more with 0/0 at the `absent` sites than without those.
+
+    `own` and `theirs` count the two cohorts at the sites that both have, and `absent` the other at the rest.
+    If the samples' calls did not choose their sites, a rare variant's carrier is one of them by chance. If
+    they did, the samples have as many more as the other cohort's variants at the absent sites predict.
+    """
+    ours, others = (each[:, :MISSING].sum() for each in (own, theirs))
+    share = ours / max(1, ours + others)  # of the calls, and so of the carriers
+    carried, both, lost = _carriers(own), _carriers(own) + _carriers(theirs), _carriers(absent)
+    fewest = 1 if carried[carried == both].any() else 2  # the other may have no marker that does not vary
+    most = max(fewest, _RARE / max(share, 1e-9))
+    rare = (both >= fewest) & (both <= most)
+    expected, more = share * both[rare].sum(), share * lost[(lost >= fewest) & (lost <= most)].sum()
+    chance = max(EVIDENCE, _CHANCE * math.sqrt((1 - share) * expected))
+    return bool(carried[rare].sum() - expected > max(more / 2, chance))
+
+
 def lacks_rare_sites(samples: int, shared: Counts, absent: Counts) -> bool:
     """Whether a file of so many samples lacks just those variants that they are unlikely to carry.
 
@@ -335,6 +387,32 @@ def lacks_rare_sites(samples: int, shared: Counts, absent: Counts) -> bool:
     if rare[1] < max(EVIDENCE, rare[0]) or sum(common) < EVIDENCE:
         return False
     return bool(4 * common[1] / sum(common) < rare[1] / sum(rare))
+
+
+def shares_of_variants(counts: Counts, columns: Sequence[int]) -> tuple[float, float]:
+    """The shares of a cohort's 0/1 and of its 1/1 calls in these columns, which chance makes equal."""
+    calls = _as_outbred(counts)
+    _, ones, twos, _ = calls[columns].sum(axis=0) / np.maximum(calls.sum(axis=0), 1)
+    return float(ones), float(twos)
+
+
+def _as_outbred(counts: Counts) -> NDArray[np.float64]:
+    """A cohort's counts by marker. For inbred lines, those to be expected of as many of their hybrids."""
+    if not _is_inbred(counts[:, 1].sum(), _predicted_heterozygous(counts).sum()):
+        return counts.astype(float)
+    lines, carriers = counts[:, :MISSING].sum(axis=1), _carriers(counts)
+    partners = np.maximum(lines - 1, 1)
+    ones, twos = 2 * carriers * (lines - carriers) / partners, carriers * (carriers - 1) / partners
+    return np.column_stack([lines - ones - twos, ones, twos, counts[:, MISSING]])
+
+
+def _predicted_heterozygous(counts: Counts) -> NDArray[np.float64]:
+    alleles = np.maximum(2 * counts[:, :MISSING].sum(axis=1), 1)
+    return np.asarray(copies(counts) * (1 - copies(counts) / alleles))
+
+
+def _is_inbred(heterozygous: float, predicted: float) -> bool:
+    return 2 * heterozygous < predicted
 
 
 def share_of_zeros(counts: Counts) -> NDArray[np.float64]:
@@ -353,6 +431,10 @@ def _some(source: Source, rows: Sequence[int]) -> Source:
 
 def copies(counts: Counts) -> NDArray[np.int64]:
     return counts[:, 1] + 2 * counts[:, 2]
+
+
+def _carriers(counts: Counts) -> NDArray[np.int64]:
+    return counts[:, 1] + counts[:, 2]
 
 
 def _in_one_haplotype(counts: Counts, repeats: float = 1) -> Flags:

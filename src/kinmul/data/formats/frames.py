@@ -69,8 +69,11 @@ def read(array: Matrix) -> Frame:
 
 
 def is_of(given: object, library: str, kind: str) -> bool:
-    """The library is not imported here: whoever holds one of its objects has done so already."""
-    return library in sys.modules and isinstance(given, getattr(sys.modules[library], kind))
+    """The library is not imported here: whoever holds one of its objects has done so already.
+
+    Another thread may be half-way through importing it.
+    """
+    return isinstance(given, getattr(sys.modules.get(library), kind, ()))
 
 
 def names_samples(name: Hashable) -> bool:
