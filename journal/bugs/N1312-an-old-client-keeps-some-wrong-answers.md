@@ -1,13 +1,17 @@
 # N1312: An earlier client keeps those wrong answers that the service cannot see, until it is upgraded
 
-Status: open. Found by a testing model.
+Status: fixed. Found by a testing model.
 
-**How it showed.** This was R30. Since N1307, a client of 45c0c932 is refused alignment, `--absent`, lists of samples, `--mind`, appends and PC-Relate. It can still misread a merged VCF (N702), another species (N717) or an uncommon file (N720 to N723),
-take PCA's `train` for other samples (N711, N713), leave an earlier version shared, and pass a wrong result in `verify`.
+**How it showed.** This was R30. After N1307, a client of 45c0c932 could still misread a merged VCF (N702), another species (N717) or an uncommon file (N720 to N723),
+take PCA's `train` for other samples (N711, N713), and leave an earlier version shared.
 
-**Cause.** Those uploads and jobs look like its sound ones, and `verify` asks no service.
+**Cause.** Those uploads and jobs look like its sound ones.
 
-**What is left to try.** Refuse it every upload and job. Its uploads can be told by their steps, but its jobs only by `Kinmul-Attempt` and httpx's `User-Agent`, which programs that follow docs/http.md send too.
-That would also stop every researcher in the middle of an upgrade. Today's client names its version, so a later service can refuse it.
+**Fix.** The service no longer tries to tell them apart. It refuses that client every upload, and the submission and the manifest of everything but a plain product. It also refuses to make a cohort private for it while another version would stay shared.
+Each refusal takes httpx's own `User-Agent` and a second sign: the recorded steps, `Kinmul-Attempt`, `compact`, or a `revision`. This replaces the narrower rules of N748 and N1307.
 
-**Test.** `test_a_client_without_a_version_is_refused_a_training_set` in `tests/api/test_earlier_clients.py`.
+**What no fix can reach.** Its `verify`, and its `qc` of files, read local files and ask no service, so nothing in a later version can change what they say. The changelog has them run again.
+
+**Cost.** Researchers must upgrade their clients with the service. A program that uses httpx and sends one of those signs must set a `User-Agent`, which the refusal says.
+
+**Test.** `tests/api/test_earlier_clients.py`.

@@ -8,4 +8,4 @@ Status: fixed. Found by a testing model.
 
 **Fix.** The service refuses it the manifest of just those matrices, and names the job to fetch after upgrading. No client sends its version, so it is known by its library and its query. Serving it plink2's matrix was not possible, since the submission cannot be told apart.
 
-**Test.** `test_a_client_that_would_count_markers_with_one_allele_gets_no_such_matrix` in `tests/pc_relate/test_job.py`.
+**Test.** `test_a_client_without_a_version_saves_no_analysis` in `tests/api/test_earlier_clients.py`. Since N1312, it is refused the manifest of every analysis.

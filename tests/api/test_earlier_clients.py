@@ -1,14 +1,13 @@
 """The service refuses what an earlier client gets wrong, and serves other programs that use its library."""
 
-from contextlib import suppress
-
+import httpx
+import numpy as np
 import pytest
 
 import kinmul
 from kinmul import Refused
 from kinmul.client.transport import service
 from tests.genotypes.writers import study, write
-from tests.open_bugs.marker import BugShows, open_bug
 
 
 @pytest.fixture
@@ -17,28 +16,62 @@ def client(cluster):
         yield connected
 
 
-def test_a_client_without_a_version_is_refused_only_where_it_may_be_wrong(client, tmp_path, monkeypatch):
+@pytest.fixture
+def program(cluster):
+    with httpx.Client(base_url=f"{cluster.url}/v1", timeout=60) as http:
+        http.headers["Authorization"] = f"Bearer {cluster.token}"
+        yield http
+
+
+def test_a_client_without_a_version_stores_no_cohort(client, tmp_path, monkeypatch):
     data = study(30, 200)
     first, second = (
         write(data.take(rows), tmp_path / f"{rows[0]}.bed") for rows in (range(25), range(25, 30))
     )
-    chosen = client.upload(first, keep=data.samples[:22])
+    whole = client.upload(first, keep=data.samples[:22])
     monkeypatch.delitem(service._HEADERS, "User-Agent")
-    whole = client.upload(first, maf=0.01)
-    with pytest.raises(Refused, match="wrong results with --remove; upgrade it"):
-        client.upload(first, remove=["s1"])
-    with pytest.raises(Refused, match="wrong results with --keep; upgrade it"):
-        whole.filter(keep=["s1", "s2"])
-    with pytest.raises(Refused, match="wrong results with an append; upgrade it"):
-        client.append(whole, second)
-    assert chosen.filter(maf=0.2).shape[0] == 22
+    for store in (
+        lambda: client.upload(second),
+        lambda: client.upload(first, remove=["s1"]),
+        lambda: whole.filter(keep=["s1", "s2"]),
+        lambda: client.append(whole, second),
+    ):
+        with pytest.raises(Refused, match="misread genotypes and lists of samples; upgrade it"):
+            store()
 
 
-@open_bug("N1312")
-def test_a_client_without_a_version_is_refused_a_training_set(client, tmp_path, monkeypatch):
+def test_a_client_without_a_version_gets_only_plain_products(client, program, tmp_path, monkeypatch):
     data = study(60, 500)
-    monkeypatch.delitem(service._HEADERS, "User-Agent")
     cohort = client.upload(write(data, tmp_path / "a.bed"))
-    with suppress(Refused):
+    monkeypatch.delitem(service._HEADERS, "User-Agent")
+    with pytest.raises(Refused, match="wrong results for pca; upgrade it"):
         kinmul.pca(cohort, client=client, pcs=1, train=data.samples[:55])
-        raise BugShows
+    assert np.array_equal(client.submit(cohort).result()[:], data.calls.astype(int) @ data.calls.T)
+    assert program.post("/jobs", json={"a": cohort.id, "reducer": "kinship", "minimum": 0.1}).is_success
+
+
+def test_a_client_without_a_version_saves_no_analysis(client, program, monkeypatch):
+    calls = np.random.default_rng(0).binomial(2, 0.5, (30, 100))
+    jobs = [
+        kinmul.grm(np.pad(calls, ((0, 0), (0, 5))), client),
+        kinmul.kinship(calls, client=client, min=0.1),
+    ]
+    monkeypatch.delitem(service._HEADERS, "User-Agent")
+    for job in (each.outline.job for each in jobs):
+        with pytest.raises(Refused, match="can save wrong results"):
+            client.job(job).result()
+        assert not program.get(f"/jobs/{job}/manifest", params={"compact": True}).is_success
+        assert program.get(f"/jobs/{job}/manifest").is_success
+
+
+def test_a_client_without_a_version_calls_no_shared_cohort_private(client, monkeypatch):
+    calls = study(30, 200, seed=3).calls
+    first = client.upload(calls[:25], name="grown-and-shared")
+    grown = client.append(first, calls[25:])
+    client.add_user("earlier-colleague")
+    first.share_with("earlier-colleague")
+    monkeypatch.delitem(service._HEADERS, "User-Agent")
+    with pytest.raises(Refused, match="would leave other versions of this cohort shared"):
+        grown.share(False)
+    grown.stop_sharing_with("earlier-colleague")
+    grown.share(False)

@@ -513,15 +513,6 @@ def test_no_output_replaces_a_list_or_the_components(client, run, here):
     assert Path("given").read_text() == listed
 
 
-def test_a_client_that_would_count_markers_with_one_allele_gets_no_such_matrix(cluster, client):
-    calls = np.random.default_rng(0).binomial(2, 0.5, (30, 100))
-    with httpx.Client(base_url=cluster.url, headers={"Authorization": f"Bearer {cluster.token}"}) as http:
-        for given in calls, np.pad(calls, ((0, 0), (0, 5))):
-            path = f"/v1/jobs/{kinmul.grm(given, client).outline.job}/manifest"
-            assert http.get(path, params={"compact": True}).is_success == (given is calls)
-            assert http.get(path).is_success
-
-
 def test_a_file_of_components_may_have_any_order_and_more_samples(run, here):
     heading, *lines = Path("a.kin0.pcs").read_text().splitlines()
     Path("train.txt").write_text("\n".join(line for line in lines if line.split()[2] == "1"))

@@ -172,7 +172,7 @@ async def complete_upload(
     asked = await service.offload.run(
         user.name, len(body), completion.read, body, *shape, user.name, seam_rows
     )
-    earlier_clients.refuse_unsound_cohort(request, upload, asked.steps)
+    earlier_clients.refuse_upload(request, asked.steps)
     if asked.shared:
         refuse_sharing(upload.borrowed_from)
     if upload.choice and (asked.name or asked.shared):
@@ -244,7 +244,7 @@ async def get_labels(
 
 @router.patch("/cohorts/{reference}")
 async def change_cohort(
-    reference: Reference, asked: models.CohortChange, user: Caller, service: Served
+    reference: Reference, asked: models.CohortChange, request: Request, user: Caller, service: Served
 ) -> models.CohortInfo:
     """Renames one of your own cohorts, or begins or ends sharing it with everyone."""
     cohort = await find_cohort(service, user.name, reference)
@@ -254,6 +254,8 @@ async def change_cohort(
         refuse_sharing(cohort.borrowed_from)
     if asked.revision not in (None, cohort.revision):
         return await _describe(service, user.name, cohort)
+    if earlier_clients.uses_their_library(request):
+        earlier_clients.refuse_unsharing(asked, await _describe(service, user.name, cohort))
     change, changed = (asked.name, asked.shared, asked.revision), None
     if await _prepare_change(service, user.name, cohort.facts, asked):
         changed = await service.ledger.cohorts.change(user.name, cohort.facts.id, *change)

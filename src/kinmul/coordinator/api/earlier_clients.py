@@ -1,31 +1,53 @@
-"""Recognises kinmul's earlier clients, which send no version, and refuses the cohorts that they get wrong."""
+"""Recognises kinmul's earlier clients, which send no version, and refuses them what they can get wrong.
+
+That leaves them plain products of stored cohorts. They are known by their HTTP library, but some programs of
+the users' own use that too, so each refusal takes a second sign.
+"""
 
 from collections.abc import Sequence
 
 from fastapi import Request
 
 from kinmul.errors import Refused
-from kinmul.ledger.records.cohorts import UploadRecord
+from kinmul.protocol import models
 
-# The steps that they record in a cohort's labels, each with what the user has asked for.
-_UNSOUND = {step: f"--{step}" for step in ("align", "absent", "keep", "remove", "mind")}
-_UNSOUND |= dict.fromkeys(("train", "unrelated"), "PC-Relate")
+_PLAIN_PRODUCTS = ("table", "above")
 
 
 def uses_their_library(request: Request) -> bool:
-    """So do some programs of the users' own, so it takes a second sign."""
     return request.headers.get("user-agent", "").startswith("python-httpx/")
 
 
-def refuse_unsound_cohort(request: Request, upload: UploadRecord, steps: Sequence[str]) -> None:
-    """The second sign is the steps, which only kinmul's clients record."""
-    if not (steps and uses_their_library(request)):
-        return
-    inherited = max((at for at, step in enumerate(steps) if step == "stored"), default=0)
-    asked = [_UNSOUND[step] for step in steps[inherited:] if step in _UNSOUND]
-    if upload.base or asked:
-        raise Refused(
-            "bad-input",
-            f"your version of kinmul can give wrong results with {asked[0] if asked else 'an append'}; "
-            "upgrade it, and see CHANGELOG.md. A program of your own must name itself in User-Agent",
-        )
+def may_misread(request: Request, reducer: str) -> bool:
+    return uses_their_library(request) and reducer not in _PLAIN_PRODUCTS
+
+
+def refuse_upload(request: Request, steps: Sequence[str]) -> None:
+    """Only kinmul's clients record the steps by which they have read a cohort."""
+    if steps and uses_their_library(request):
+        raise _refusal("can misread genotypes and lists of samples")
+
+
+def refuse_submission(request: Request, reducer: str, attempt: str | None) -> None:
+    if attempt and may_misread(request, reducer):
+        raise _refusal(f"can give wrong results for {reducer}")
+
+
+def refuse_manifest(request: Request, reducer: str, compact: bool) -> None:
+    if compact and may_misread(request, reducer):
+        raise _refusal(f"can save wrong results for {reducer}")
+
+
+def refuse_unsharing(change: models.CohortChange, cohort: models.CohortInfo) -> None:
+    """They take back only the shares of the version that they see, and then call the cohort private."""
+    unseen = set(cohort.other_versions_shared_with) - {"*"}
+    if change.revision is not None and change.shared is False and unseen:
+        raise _refusal("would leave other versions of this cohort shared")
+
+
+def _refusal(fault: str) -> Refused:
+    return Refused(
+        "bad-input",
+        f"your version of kinmul {fault}; upgrade it, and see CHANGELOG.md. A program of your own must name "
+        "itself in User-Agent",
+    )

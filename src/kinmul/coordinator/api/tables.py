@@ -13,7 +13,7 @@ from isal import isal_zlib
 
 from kinmul.config import MIB
 from kinmul.coordinator import ids
-from kinmul.coordinator.api.earlier_clients import uses_their_library
+from kinmul.coordinator.api import earlier_clients
 from kinmul.coordinator.maintenance import examine
 from kinmul.coordinator.results import bundling, manifests
 from kinmul.coordinator.service import Caller, Reference, Served, Service, not_found
@@ -56,7 +56,7 @@ async def get_manifest(
     `omit_id_blocks` those that can be fetched in blocks.
     """
     table = await find_table(service, user.name, job_id, FEW_PACKED_IDS_BYTES if omit_many_ids else None)
-    _refuse_client_that_miscounts(request, job_id, table)
+    earlier_clients.refuse_manifest(request, table.plan.reducer.kind, compact)
     lists = {} if omit_id_blocks else ids.lists_of(table)
     if omit_many_ids and (lists or not manifests.has_few_ids(table)):
         table, lists = msgspec.structs.replace(table, row_labels=b"", column_labels=b""), {}
@@ -148,23 +148,6 @@ async def first_reading(service: Service, user: str, job: JobRecord, host: str |
 def prepare_for_manifest(service: Service, tiles: int) -> None:
     """A table of many tiles has many sample IDs."""
     service.offload.prepare(TILE_ENTRY_BYTES * tiles, manifests.head)
-
-
-def _refuse_client_that_miscounts(request: Request, job_id: str, table: TableRecord) -> None:
-    """Clients of version 0.1 write all markers to a .grm.N.bin, also those that the matrix leaves out.
-
-    They do not send their version, and are known by their library and their query.
-    """
-    plan = table.plan
-    is_earlier = request.url.query == "compact=true" and uses_their_library(request)
-    leaves_out = plan.rounding and (plan.rounding.markers or plan.markers) != plan.markers
-    if is_earlier and leaves_out and plan.reducer.minimum is None and not plan.a.missing:
-        raise Refused(
-            "bad-input",
-            f"job {job_id} leaves out the markers with one allele, and your version of kinmul would count "
-            f"them; upgrade it and run `kinmul fetch {job_id}`. A program of your own must drop `compact`, "
-            "and take the count from the provenance's `rounding.markers`",
-        )
 
 
 def _streams(service: Service, user: str, download: str | None) -> int | None:
