@@ -8,4 +8,4 @@ Status: fixed. Found by a testing model.
 
 **Fix.** A few people's VCF also counts as cut out if they have over 35% of the shared variants that are rare in the other cohort. It must still lack that cohort's rare sites above all. N1311 has what is left.
 
-**Test.** `test_a_person_who_was_cut_out_of_a_trios_file_is_refused_or_filled` in `tests/genotypes/test_hidden_variant_sites.py`.
+**Test.** `test_a_person_who_was_cut_out_of_a_trios_file_is_refused_or_filled` in `tests/genotypes/test_hidden_variant_sites.py`. It fails on the source before the fix.

@@ -8,6 +8,6 @@ Status: fixed. Found by a testing model.
 
 **Fix.** One line's own 1/1 calls count as rare variants, and it takes three times as many 1/1 calls at the absent sites.
 
-**Cost.** A filter's traces are not found in inbred lines, nor a light one's in a file of a few founders.
+**Cost.** A light filter's traces were no longer found. N1605 has replaced the factor of three.
 
-**Test.** `test_inbred_lines_are_not_taken_for_a_filtered_panel` in `tests/genotypes/test_hidden_variant_sites.py`.
+**Test.** `test_inbred_lines_are_not_taken_for_a_filtered_panel` in `tests/genotypes/test_hidden_variant_sites.py`. It fails on the source before the fix.

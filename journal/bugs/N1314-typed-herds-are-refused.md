@@ -10,4 +10,4 @@ Status: fixed. Found by a testing model.
 
 **Cost.** If it was filtered by its own frequencies, it may still need `--absent missing`, as smaller ones do.
 
-**Test.** `test_a_chip_of_crossbreds_that_lacks_markers_at_random_passes` in `tests/genotypes/test_hidden_variant_sites.py`.
+**Test.** `test_a_chip_of_crossbreds_that_lacks_markers_at_random_passes` in `tests/genotypes/test_hidden_variant_sites.py`. It fails on the source before the fix.

@@ -8,6 +8,6 @@ Status: fixed. Found by a testing model.
 
 **Fix.** A cohort with under half of the 0/1 calls that its frequencies predict is inbred, and each line counts as one haplotype. Losses, and a filter's traces, are counted in the calls that the lines' hybrids would have.
 
-**Cost.** A chip of up to about 60 lines that lacks its monomorphic markers needs `--absent missing` or `--extract`, as one of people does. A filter that took under a tenth of the sites of up to 25 lines is mostly not found, and `--absent ref` fills those.
+**Cost.** A chip of up to about 60 lines that lacks its monomorphic markers needs `--absent missing` or `--extract`, as one of people does. N1605 says which filters are not found.
 
 **Test.** `test_a_joint_file_of_inbred_lines_is_refused_or_filled_and_a_chip_is_not` and the next in `tests/genotypes/test_hidden_variant_sites.py`.

@@ -6,9 +6,8 @@ Status: fixed. Found by a testing model.
 
 **Cause.** Whether the absent sites matter was judged by the panel's own variants in a single copy, which predict only the loss of its own ancestry.
 
-**Fix.** A file of any size is judged by the other cohort's calls too. It lacks sites if it has variants in a single copy, next to no site without a carrier, and the other would lose over 1% more of its 0/1 calls than of its 1/1 calls.
-A tenth of that surplus may be 1/1 without counting as a filter's trace. In simulated Africans and Europeans it was up to a twentieth.
+**Fix.** A file of any size is judged by the other cohort's calls too. It lacks sites if it has variants in a single copy, next to no site without a carrier, and the other would lose over 1% more of its 0/1 calls than of its 1/1 calls. N1605 tells that from a filter's traces.
 
-**Cost.** `--align` counts up to 2,048 samples of each cohort if their markers differ, and all of one if those suggest a loss. A filter that took 2% of a panel's sites is seldom found beside another ancestry, and `--absent ref` fills those.
+**Cost.** `--align` counts up to 2,048 samples of each cohort if their markers differ, and all of one if those suggest a loss.
 
 **Test.** `test_a_large_joint_file_is_refused_or_filled_beside_another_ancestry` in `tests/genotypes/test_hidden_variant_sites.py`.

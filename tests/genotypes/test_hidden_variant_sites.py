@@ -126,6 +126,16 @@ def test_sites_that_a_panels_quality_control_removed_do_not_become_reference(tmp
     assert np.array_equal(codes(found[1]), her.calls[:, [marker.position - 100 for marker in panel.markers]])
 
 
+@pytest.mark.parametrize("count", [8, 12, 25])
+def test_nor_do_those_that_a_light_filter_took_from_a_few_people(tmp_path, count):
+    few, panel = people(count), write(variant_sites(people(100, seed=2)), tmp_path / "panel.vcf")
+    filtered = few.take(columns=np.random.default_rng(7).random(SITES) > 0.05)
+    with pytest.raises(Refused, match="as if a filter had removed"):
+        open_inputs(panel, write(variant_sites(filtered), tmp_path / "a.vcf"), align=True, absent="ref")
+    found = open_inputs(panel, write(variant_sites(few), tmp_path / "a.vcf"), align=True, absent="ref")[1]
+    assert np.array_equal(codes(found), few.calls[:, [each.position - 100 for each in found.labels.markers]])
+
+
 def test_a_filtered_panel_that_lacks_few_rare_variants_is_compared_at_its_own_sites(tmp_path):
     passed = (np.random.default_rng(7).random(SITES) > 0.08) & (FREQUENCIES > 0.008)
     panel = variant_sites(people(100).take(columns=passed))

@@ -23,8 +23,8 @@ def may_misread(request: Request, reducer: str) -> bool:
 
 
 def refuse_upload(request: Request, steps: Sequence[str]) -> None:
-    """Only kinmul's clients record the steps by which they have read a cohort."""
-    if steps and uses_their_library(request):
+    """Only kinmul's clients record the step in which they have opened a cohort."""
+    if not {"read", "stored"}.isdisjoint(steps) and uses_their_library(request):
         raise _refusal("can misread genotypes and lists of samples")
 
 

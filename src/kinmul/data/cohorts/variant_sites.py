@@ -36,8 +36,7 @@ _KIN = 0.2  # of the variants that one sample alone has. Whoever carries more of
 _SCARCE = 8  # times fewer sites than a rough prediction are next to none
 _OF_A_FAMILY = 0.35  # of a file's rare variants. One of a trio has half, and a typed foreigner fewer
 _RARE = 0.1  # carriers that a rare variant is expected to have among some samples
-_FOREIGN = 3  # times as often may another ancestry be 1/1 where no founder has a variant as where one has
-_DRIFTED = 0.1  # of its 1/1 calls it may have at its own variants, for each such share of its 0/1 calls
+_DRIFTED = 0.25  # times the share of another ancestry's 0/1 calls at its own variants may be that of its 1/1
 _STRAY = 0.05  # 0/0 calls for each 0/1 call. Splitting multi-allelic sites makes a few
 _BLOCKS = frozenset({"<NON_REF>", "<*>", UNKNOWN_ALLELE})  # the ALT of a gVCF's line for a whole region
 
@@ -295,7 +294,7 @@ def causes_of_absence(
     """The shares of the other cohort's variants that a filter took from the file, and that it never had.
 
     People are 1/1 less often for the variants that none of its founders has than for those that one has.
-    So many more 1/1 calls in the `absent` columns are a filter's doing, unless yet more 0/1 calls come with
+    So any further 1/1 calls in the `absent` columns are a filter's doing, unless yet more 0/1 calls come with
     them, as another ancestry's own variants do.
     """
     if side.samples < _SEVERAL:
@@ -305,16 +304,18 @@ def causes_of_absence(
     spectrum = Spectrum(side.samples, is_missed=True).add(own)
     repeats, own = spectrum.repeats(), own[found.a_columns]
     single = shared[_in_one_haplotype(own, repeats) | (_carriers(own) == 1)]  # an inbred line's is 1/1
-    sites = [np.minimum(each[:, 2], 1).sum() for each in (lacking, single)]
-    is_clear = sites[0] - _FOREIGN * sites[1] > _CHANCE * math.sqrt(sum(sites))
     totals = np.maximum(lacking.sum(axis=0) + shared.sum(axis=0), 1)
-    excess = max(0, lacking[:, 2].sum() - _FOREIGN * single[:, 2].sum()) if is_clear else 0
     _, ones, twos, _ = lacking.sum(axis=0) / totals
-    never_seen = single[:, 1:3].sum() / totals[1]
-    foreign = ones - twos - never_seen  # unless a filter by frequency took those, and the single copies too
-    if foreign <= max(MOST_LOST, never_seen, twos / 4) or not spectrum.is_cut_off():
-        foreign = 0
-    return float(max(0, excess / totals[2] - _DRIFTED * foreign)), float(never_seen + foreign)
+    carriers = single[:, 1:3].sum()
+    never_seen, usual = carriers / totals[1], single[:, 2].sum() / totals[2]
+    usual *= 1 + 2 * single[:, 2].sum() / max(1, carriers)  # inbreeding makes rare variants 1/1 too
+    # Unless a filter by frequency took those, and the single copies with them.
+    foreign = max(0, ones - twos - never_seen) if spectrum.is_cut_off() else 0
+    removed = twos - usual - _DRIFTED * foreign
+    chance = _CHANCE * math.hypot(*(np.linalg.norm(each[:, 2]) for each in (lacking, single))) / totals[2]
+    if foreign > max(MOST_LOST, never_seen, twos / 4):
+        never_seen += foreign
+    return float(removed) if removed > chance else 0, float(never_seen)
 
 
 def lacks_common_sites(samples: int, shared: Counts, absent: Counts) -> bool:
