@@ -8,9 +8,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | | bug | found by |
 | --- | --- | --- |
 | N1345 | [PC-Relate distorts the kinships of people who have markers that nearly all of their ancestry's training samples lack](N1345-markers-that-an-ancestry-lacks.md) | simulation |
-| N1311 | [Without `--absent ref`, a person who was cut out of a small joint VCF can get too low kinships under `--align`](N1311-a-person-cut-out-of-a-larger-file.md) | a testing model |
-| N1312 | [An earlier client keeps those wrong answers that the service cannot see, until it is upgraded](N1312-an-old-client-keeps-some-wrong-answers.md) | a testing model |
-| N1315 | [A joint VCF of over 20 lines without any heterozygous call may not be filled by `--absent ref`, so NSNP is too low and IBS0 is off](N1315-many-inbred-lines-are-not-filled.md) | a testing model |
+| N1603 | [`--align` refuses PLINK 1's file of a typed family if all its markers are very common](N1603-plink-1s-family-at-very-common-markers.md) | a testing model |
 | N1081 | [A block of a large table that goes blank under the running ledger is noticed only after some minutes](N1081-a-block-goes-blank-under-the-running-ledger.md) | a testing model |
 | N1132 | [Small jobs can wait behind larger ones, after 50,000 jobs beside one long job or behind a job that far outlasts its forecast](N1132-small-jobs-can-wait-behind-larger-ones.md) | a reviewing model |
 | N1138 | [A job waits until something is deleted if later uploads take its room](N1138-a-job-waits-for-room-until-something-is-deleted.md) | a reviewing model |
@@ -28,6 +26,9 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
+| N1311 | [Without `--absent ref`, a person who was cut out of a small joint VCF can get too low kinships under `--align`](N1311-a-person-cut-out-of-a-larger-file.md) | a testing model |
+| N1312 | [An earlier client keeps those wrong answers that the service cannot see, until it is upgraded](N1312-an-old-client-keeps-some-wrong-answers.md) | a testing model |
+| N1315 | [A joint VCF of over 20 lines without any heterozygous call may not be filled by `--absent ref`, so NSNP is too low and IBS0 is off](N1315-many-inbred-lines-are-not-filled.md) | a testing model |
 | N1135 | [Unless the operator sets a quota, one user can fill the store](N1135-one-user-can-fill-the-store.md) | a reviewing model |
 | N1136 | [If the other racks have only a worker or two, a job may not be done until the store is back](N1136-last-tiles-stay-in-one-rack.md) | a testing model |
 | N1133 | [On a pool of two machines, a textbook job waits for a third if one of them spoils every report](N1133-two-machines-and-a-spoiling-checker.md) | a reviewing model |
@@ -585,3 +586,8 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1641 | [A leaving node's archiving outlives its supervisor, and its failure is logged as routine](N1641-the-last-archiving-outlives-its-node.md) | a reviewing model |
 | N1680 | [A batch of requests on damaged cohorts holds up its user's other requests](N1680-requests-on-damaged-cohorts-hold-up-their-user.md) | a testing model |
 | N1700 | [The replicated store can stand still for as long as its clocks were set back](N1700-the-store-stops-after-the-clock-goes-back.md) | a testing model |
+| N1600 | [A large family's `.bed` of variant sites passes for a typed herd beside another family](N1600-a-sequenced-herd-passes-for-typed.md) | a testing model |
+| N1601 | [A large joint file is neither filled nor refused beside another ancestry](N1601-a-large-panel-beside-another-ancestry.md) | a testing model |
+| N1602 | [`--keep` hides that a `.bed` or `.pgen` holds only variant sites, unless its samples are a multiple of four](N1602-keep-hides-a-beds-kind.md) | a testing model |
+| N1604 | [An array cannot be read while another thread imports xarray](N1604-an-import-in-another-thread.md) | a testing model |
+| N1605 | [`--absent ref` fills the filtered sites of a joint VCF of 8 to 25 people again](N1605-absent-ref-fills-filtered-files-again.md) | a testing model |
