@@ -229,6 +229,7 @@ async def maintain(ledger: Ledger) -> None:
     await ledger.garbage.collect()
     await ledger.garbage.scanned(await ledger.garbage.take_due(100))
     await ledger.garbage.emptied_among([f"tables/{job_id(number)}" for number in range(100)])
+    await ledger.garbage.restarts_among([f"tables/{job_id(number)}" for number in range(100)])
     for age_s in (0, 1e9):
         await ledger.tables.next_to_scrub(age_s)
         await ledger.cohorts.next_to_scrub(age_s)
@@ -238,6 +239,7 @@ async def maintain(ledger: Ledger) -> None:
     await ledger.cohorts.scrubbed(cohort_id(0), "rot")
     await ledger.cohorts.unread(cohort_id(1), "500", 0)
     await ledger.cohorts.damaged(100)
+    await ledger.tables.lost(100)
 
 
 async def test_no_call_reads_the_history(desk: Desk):

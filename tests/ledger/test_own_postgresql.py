@@ -82,6 +82,7 @@ def restore(desk: Desk, dumped: dump.Dump, files: list[Path] | None = None) -> N
 async def contents(desk: Desk) -> tuple[object, ...]:
     cohorts = await desk.ledger.cohorts.visible("ann")
     assert [cohort.name for cohort in cohorts] == [NAME]
+    cohorts = [msgspec.structs.replace(cohort, revision=0) for cohort in cohorts]  # a restore gives new ones
     return cohorts, await desk.ledger.jobs.newest("ann", None, None, 10)
 
 

@@ -13,7 +13,6 @@ from kinmul.ledger.records.ownership import JobProgress
 from kinmul.ops import doctor
 from kinmul.store.client import GivenUp
 from tests.ledger.desk import TILES, Desk, job_request
-from tests.open_bugs.marker import BugShows, open_bug
 
 
 async def orphaned_table(desk: Desk) -> str:
@@ -98,9 +97,18 @@ async def test_a_tile_that_is_out_of_reach_is_computed_again_if_it_can_be_but_ne
     assert (await maintenance.examine(service, placed, 0)).outcome == "repairing"
 
 
-@open_bug("N1502")
 async def test_the_doctor_names_a_result_that_cannot_be_repaired(desk: Desk, ledger: Ledger):
-    job_id, config = await orphaned_table(desk), desk.server.config
+    async def findings() -> list[str]:
+        return await asyncio.to_thread(doctor._results, desk.server.config)
+
+    job_id = await orphaned_table(desk)
+    reuser = await ledger.jobs.reuse(job_request(twin := await desk.cohort()), job_id)
+    assert await findings() == []
+    await ledger.cohorts.delete("ann", twin.id)
     assert "is lost" in await report(ledger, job_id, 0)
-    if job_id not in await asyncio.to_thread(lambda: str([*doctor._cohorts(config), *doctor._scrub(config)])):
-        raise BugShows
+    found = await findings()
+    assert len(found) == 2 and f"ann's result {job_id}" in str(found) and reuser.id in str(found)
+    await ledger.jobs.delete("ann", reuser.id)
+    assert len(await findings()) == 1
+    await desk.cohort()
+    assert await report(ledger, job_id, 0) is None and await findings() == []

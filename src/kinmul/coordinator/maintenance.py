@@ -99,8 +99,10 @@ async def empty_prefixes(ledger: Ledger, store: Store) -> tuple[int, int]:
     It never lists the whole bucket. A prefix that it fails on is due again when its lease has run out.
     """
     permit = bucket.Permit(ledger, store, (await ledger.identity()).name)
-    if taken := await ledger.garbage.take_due(PREFIXES_PER_PASS):
-        await permit()
+    if not (taken := await ledger.garbage.take_due(PREFIXES_PER_PASS)):
+        return 0, 0
+    await permit()
+    restarts = await ledger.garbage.restarts_among(taken)
     due = iter(taken)
     found: dict[str, bool] = {}
 
@@ -108,7 +110,7 @@ async def empty_prefixes(ledger: Ledger, store: Store) -> tuple[int, int]:
         try:
             for prefix in due:
                 if held := bool(await store.keys(f"{prefix}/")):
-                    await deletions.delete(store, prefix, permit)
+                    await deletions.delete(store, prefix, permit, goes_on=restarts.get(prefix))
                 found[prefix] = held
         except KinmulError as error:
             log.warning("deleting from the store is put off: %s", error)

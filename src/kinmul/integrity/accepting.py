@@ -67,12 +67,14 @@ async def _follow_the_store(
 ) -> None:
     """Repeats the deletions of the lost time, and has what was stored in it erased."""
     store = Store(config)
-    done.deleted = await deletions.among(store, reconciling.prefixes(connection))
+    deleted, restarted = await deletions.among(store, reconciling.prefixes(connection))
+    done.deleted = [prefix for prefix in deleted if prefix not in restarted]
     held = {prefix_of(key) for folder in DATA for key in await store.keys(folder)}
     done.unknown = reconciling.unknown(connection, [*filter(_OURS.fullmatch, held)])
     is_shared = await claims.is_used_by_another(store, ledger)
     with connection.transaction():
-        reconciling.delete_again(connection, done.deleted)
+        reconciling.delete_again(connection, deleted, restarted)
+        reconciling.void_earlier_requests(connection)
         if not is_shared:
             done.erased_after_s = GRACE_SHARE * config.policy.erase_within_s
             reconciling.discard(connection, done.unknown, done.erased_after_s)

@@ -226,12 +226,14 @@ def load(
     *,
     keep_access: bool = False,
     quarantined: Sequence[Member] = (),
+    restarted: Collection[str] = (),
 ) -> tuple[withdrawals.Withdrawn, withdrawals.Ended | None]:
     """Fills a fresh ledger, wholly or not at all, with rows that were dumped after `migrations`.
 
     `left_over` are prefixes that an unfinished restore of another snapshot may have written to.
     `restored` and `lost` are the keys that the new store has and lacks.
-    `deleted` are prefixes that were deleted while the snapshot was being made.
+    `deleted` are prefixes that were deleted while the snapshot was being made, and `restarted` those of
+    them whose jobs went on.
     Returns the access that it ended on the word of `later`, and all the rest unless that is to be kept.
     """
     with short_connection(config, _DEADLINE_S) as connection, connection.transaction():
@@ -247,7 +249,8 @@ def load(
             connection.execute(_on("ANALYZE {}", table))
         connection.execute(_RENEW_PERIODS)
         reconciling.discard(connection, reconciling.unknown(connection, left_over))
-        reconciling.delete_again(connection, deleted)
+        reconciling.delete_again(connection, deleted, restarted)
+        reconciling.void_earlier_requests(connection)
         _describe_the_new_store(connection, restored, lost)
         reconciling.await_shares(connection)
         withdrawn = withdrawals.apply(connection, later or withdrawals.Withdrawals())

@@ -3,6 +3,7 @@
 A key that the ledger has issued also bears a turn. Its change is refused once the same sender has made one
 with a later turn to the same thing, so a request that they gave up cannot undo what they did next. It is
 also refused if it is older than the group that it shares with, or than the quarantine that it would lift.
+A restore, and `accept-loss` after an old ledger, refuse all keys that were issued before.
 """
 
 import re
@@ -17,6 +18,7 @@ from kinmul.protocol.models import OVERTAKEN
 
 SLOTS = 64  # for each sender. Things that share one only cost each other a second try
 ADMINISTRATORS = ""  # they count as one sender
+_EVERY_SLOT = -2  # its turn holds for all. That of slot -1 is the last that was issued
 _TURN = re.compile(r"turn-([0-9]{1,18})-")
 
 _ISSUE = (
@@ -32,9 +34,10 @@ ON CONFLICT (slot) DO UPDATE SET turn = greatest(turns.turn, excluded.turn);
 _NEXT_TURN = "(SELECT coalesce(max(turn), 0) + 1 FROM turns WHERE slot = -1)"
 
 # A part of a WITH clause, and the condition that goes with it. Where %(key)s is NULL, that always holds.
-FRESH = """fresh AS (
+FRESH = f"""fresh AS (
     INSERT INTO idempotency_keys SELECT %(key)s WHERE %(key)s IS NOT NULL
-        AND NOT EXISTS (SELECT FROM turns WHERE slot IN (%(slot)s, %(since)s) AND turn > %(turn)s::bigint)
+        AND NOT EXISTS (
+            SELECT FROM turns WHERE slot IN (%(slot)s, %(since)s, {_EVERY_SLOT}) AND turn > %(turn)s::bigint)
     ON CONFLICT DO NOTHING RETURNING 1)"""
 IS_FRESH = "(%(key)s IS NULL OR EXISTS (SELECT FROM fresh))"
 
@@ -58,6 +61,12 @@ def overtake(slots: Iterable[int], condition: str = "true") -> str:
     )
 
 
+def void_all(at_least: str) -> str:
+    """A statement that voids the keys issued so far, and all below a turn that is given in SQL."""
+    return f"""INSERT INTO turns SELECT unnest(ARRAY[-1, {_EVERY_SLOT}]), greatest({_NEXT_TURN}, {at_least})
+        ON CONFLICT (slot) DO UPDATE SET turn = excluded.turn;"""
+
+
 async def issue_key(database: Database) -> str:
     [row] = await database.run(_ISSUE)
     return f"turn-{row['turn']}-{secrets.token_hex(12)}"
@@ -74,7 +83,7 @@ def has_turn(key: str | None) -> bool:
 
 async def is_void(database: Database, sender: str, thing: str, key: str | None) -> bool:
     """Whether a change with this key of `asked_by` has not been made, and never will be."""
-    sql = """SELECT 1 FROM turns WHERE slot = %(slot)s AND turn > %(turn)s::bigint
+    sql = f"""SELECT 1 FROM turns WHERE slot IN (%(slot)s, {_EVERY_SLOT}) AND turn > %(turn)s::bigint
         AND NOT EXISTS (SELECT FROM idempotency_keys WHERE key = %(key)s)"""
     return bool(await database.run(sql, {"slot": slot_of(sender, thing), "turn": _turn_of(key), "key": key}))
 

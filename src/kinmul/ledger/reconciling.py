@@ -5,8 +5,10 @@ from typing import Any
 
 import psycopg
 
+from kinmul.ledger import idempotency
 from kinmul.ledger.access import withdrawals
 from kinmul.ledger.access.audit import LOG
+from kinmul.ledger.records.claims import starting_again
 from kinmul.ledger.records.cohorts import not_withdrawn
 
 Connection = psycopg.Connection[Any]
@@ -29,6 +31,10 @@ WITH gone AS (
 ) {LOG} SELECT NULL, 'delete', id, user_name, 'it had been deleted from the store' FROM deleted
 """
 # An unfinished job must not write under a prefix that a DELETE may still reach.
+_RESTART_JOBS = starting_again("""
+    SELECT id, attempt FROM jobs
+    WHERE state IN ('queued', 'running') AND 'tables/' || id || attempt = ANY (%(restarted)s::text[])
+    FOR NO KEY UPDATE""")
 _CANCEL_JOBS = """
 UPDATE jobs SET state = 'cancelled', ended_at = clock_timestamp(), lease_until = NULL
 WHERE state IN ('queued', 'running') AND id || attempt IN (SELECT unnest(%(tables)s::text[]))
@@ -61,6 +67,21 @@ WHERE borrowed_from IS NOT NULL AND state = 'ready'
     AND (awaits_share_until IS NOT NULL OR {not_withdrawn("derived", "derived.user_name")})
 """
 
+# Three counters put a user's requests in order. The ledger has forgotten how far they had got, so they jump
+# to the time, which grows faster than any of them. A revision has only 31 bits, and so counts seconds.
+_MICROSECONDS = "(extract(epoch FROM now()) * 1e6)::bigint"
+_VOID_REQUESTS = f"""
+{idempotency.void_all(_MICROSECONDS)}
+UPDATE users SET namings = greatest(namings + 1, {_MICROSECONDS});
+UPDATE cohorts SET revision = greatest(revision + 1, extract(epoch FROM now() - '2020-01-01 UTC')::int)
+WHERE state = 'ready'
+"""
+
+
+def void_earlier_requests(connection: Connection) -> None:
+    """A change that is still on its way must not undo one that is made from now on."""
+    connection.execute(_VOID_REQUESTS.encode())
+
 
 def await_shares(connection: Connection) -> None:
     """If this transaction ends a share, what was derived through it is at first only hidden."""
@@ -78,8 +99,12 @@ def prefixes(connection: Connection) -> list[str]:
     return [prefix for (prefix,) in connection.execute(_PREFIXES)]
 
 
-def delete_again(connection: Connection, deleted: Collection[str]) -> None:
-    """Deletes the cohorts and jobs that need these prefixes, which a later ledger has deleted."""
+def delete_again(connection: Connection, deleted: Collection[str], restarted: Collection[str]) -> None:
+    """Deletes the cohorts and jobs that need these prefixes, which a later ledger has deleted.
+
+    `restarted` are those of them whose jobs had only given their room back. They start again.
+    """
+    connection.execute(_RESTART_JOBS.encode(), {"restarted": list(restarted)})
     values = {
         kind: [each.partition("/")[2] for each in deleted if each.startswith(f"{kind}/")]
         for kind in ("cohorts", "tables")

@@ -965,6 +965,8 @@ CREATE INDEX jobs_deleted_by_user ON jobs USING btree (user_name, accepted_at) W
 
 CREATE INDEX jobs_expires_at_idx ON jobs USING btree (expires_at) WHERE ((expires_at IS NOT NULL) AND (NOT deleted));
 
+CREATE INDEX jobs_lost ON jobs USING btree (id) WHERE ((state = 'done'::text) AND (error IS NOT NULL));
+
 CREATE INDEX jobs_newest ON jobs USING btree (accepted_at) WHERE (NOT deleted);
 
 CREATE INDEX jobs_newest_by_state ON jobs USING btree (state, accepted_at) WHERE ((NOT deleted) AND (state <> 'done'::text));

@@ -45,7 +45,7 @@ from kinmul.supervision import ports
 CLOCK_SKEW_S = 30
 OPEN_FILES = 4096
 _TIMEOUT_S = 3
-_MOST_COHORTS = 100_000
+_MOST_NAMED = 100_000
 _SCRUB_SLACK_S = 60
 
 
@@ -62,6 +62,7 @@ def examine(config: Config, path: Path, directory: Path | None) -> dict[str, lis
         "store": lambda: store_durability.problems(config),
         "bucket": lambda: _bucket(config),
         "cohorts": lambda: _cohorts(config),
+        "results": lambda: _results(config),
         "scrub": lambda: _scrub(config),
         "copies": lambda: _copies(config),
         "head": lambda: _head(config),
@@ -164,13 +165,25 @@ def _cohorts(config: Config) -> list[str]:
     async def damaged() -> list[tuple[str, str, str]]:
         with contextlib.closing(Ledger(config)) as ledger:
             await ledger.marks.position()  # which says so if there are no tables yet
-            return await ledger.cohorts.damaged(_MOST_COHORTS)
+            return await ledger.cohorts.damaged(_MOST_NAMED)
 
     return [
         f"{owner}'s cohort {cohort} {damage}; check the store. It may be sound, and will be read again"
         if damage.startswith(OUT_OF_REACH)
         else f"{owner}'s cohort {cohort} is damaged ({damage}); have it deleted and uploaded again"
         for cohort, owner, damage in asyncio.run(damaged())
+    ]
+
+
+def _results(config: Config) -> list[str]:
+    async def lost() -> list[tuple[str, str, str]]:
+        with contextlib.closing(Ledger(config)) as ledger:
+            await ledger.marks.position()
+            return await ledger.tables.lost(_MOST_NAMED)
+
+    return [
+        f"{owner}'s result {job} is damaged ({error}); keep your backups until it is repaired or deleted"
+        for job, owner, error in asyncio.run(lost())
     ]
 
 

@@ -206,14 +206,15 @@ _LOCK_LANES = """SELECT pg_advisory_xact_lock(2, lane) FROM (
     SELECT DISTINCT hashtext(name) AS lane FROM unnest(%(users)s::text[]) AS name ORDER BY 1) AS lanes;"""
 _LOCK_QUOTAS = "SELECT FROM users WHERE name = ANY (%(users)s::text[]) ORDER BY name FOR NO KEY UPDATE;"
 
-# The new name's prefix has never been deleted. The former one is emptied by the collector.
-_RESTART = """
-WITH locked AS (
-    SELECT id, attempt FROM jobs
-    JOIN unnest(%(restarted)s::text[], %(their_epochs)s::int[]) AS seen (id, epoch) USING (id, epoch)
-    WHERE id = ANY (%(restarted)s::text[]) AND state = 'running' AND waits_for_bytes IS NOT NULL
-    FOR NO KEY UPDATE OF jobs SKIP LOCKED
-), forgotten AS (
+
+def starting_again(locked: str) -> str:
+    """A statement that drops all tiles of some jobs. `locked` is a query for their `id` and `attempt`.
+
+    The new name's prefix has never been deleted. The former one is emptied by the collector.
+    A job that waits for a budget gives up the one that it has.
+    """
+    return f"""
+WITH locked AS ({locked}), forgotten AS (
     DELETE FROM segments WHERE job_id = ANY (ARRAY(SELECT id FROM locked))
 ), not_archived AS (
     DELETE FROM unarchived_segments WHERE job_id = ANY (ARRAY(SELECT id FROM locked))
@@ -221,10 +222,18 @@ WITH locked AS (
     INSERT INTO tombstones SELECT 'tables/' || id || attempt FROM locked ON CONFLICT DO NOTHING
 )
 UPDATE jobs SET attempt = '_' || left(gen_random_uuid()::text, 8), epoch = epoch + 1, restarted_at = now(),
-    table_bytes = 0, committed_bytes = 0, unarchived_bytes = 0, no_room = NULL,
+    table_bytes = CASE WHEN waits_for_bytes IS NULL THEN table_bytes ELSE 0 END,
+    committed_bytes = 0, unarchived_bytes = 0, no_room = NULL, computed = false, lease_until = NULL,
     tiles_committed = 0, tiles_decoded = 0, tiles_repeated = 0, tiles_unarchived = 0, tiles_adopted = 0
 WHERE id = ANY (ARRAY(SELECT id FROM locked));
 """
+
+
+_RESTART = starting_again("""
+    SELECT id, attempt FROM jobs
+    JOIN unnest(%(restarted)s::text[], %(their_epochs)s::int[]) AS seen (id, epoch) USING (id, epoch)
+    WHERE id = ANY (%(restarted)s::text[]) AND state = 'running' AND waits_for_bytes IS NOT NULL
+    FOR NO KEY UPDATE OF jobs SKIP LOCKED""")
 
 # A stopped job whose user's quota has filled meanwhile goes on with the budget that it has, and asks again.
 # A repair gets the plan with its own cohorts' facts. `progress` may have a NUL, so it is read as text.

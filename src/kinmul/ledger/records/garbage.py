@@ -220,6 +220,13 @@ class Garbage:
             row["prefix"] for row in await self._database.run(sql, {"prefixes": prefixes}) if row["scans"]
         ]
 
+    async def restarts_among(self, prefixes: list[str]) -> dict[str, bool]:
+        """Those of the prefixes whose jobs have started again, each with whether its job is still wanted."""
+        sql = """SELECT prefix, wanted FROM unnest(%(prefixes)s::text[]) AS prefix, LATERAL (
+            SELECT state IN ('queued', 'running', 'done') AND NOT deleted AS wanted FROM jobs
+            WHERE id = split_part(split_part(prefix, '/', 2), '_', 1) AND attempt <> '' OFFSET 0) AS job"""
+        return {row["prefix"]: row["wanted"] for row in await self._database.run(sql, {"prefixes": prefixes})}
+
     async def scanned(self, prefixes: list[str]) -> None:
         """Records that these are empty now, and schedules their next scans."""
         await self._database.run(_SCANNED, {"prefixes": prefixes}, confirm=False)

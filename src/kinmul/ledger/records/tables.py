@@ -196,6 +196,14 @@ class Tables:
         sql = described("(SELECT * FROM segments WHERE job_id = %(id)s AND size_bytes > 0)")
         return await self._database.read(StoredSegment, sql, {"id": job_of(table_id)})
 
+    async def lost(self, limit: int) -> list[tuple[str, str, str]]:
+        """The ID, the owner and the error of each done job whose table could not be repaired."""
+        sql = """SELECT j.id, j.user_name, t.error FROM jobs t, LATERAL (
+            SELECT id, user_name FROM jobs WHERE table_id = t.id AND NOT deleted OFFSET 0) AS j
+            WHERE t.state = 'done' AND t.error IS NOT NULL ORDER BY t.id LIMIT %(limit)s"""
+        rows = await self._database.run(sql, {"limit": limit})
+        return [(row["id"], row["user_name"], row["error"]) for row in rows]
+
     async def can_be_repaired(self, table_id: str) -> bool:
         """Whether both of its cohorts are there."""
         inputs = " AND ".join(f"{_repair_input(side)} IS NOT NULL" for side in "ab")

@@ -45,6 +45,7 @@ class SnapshotManifest(msgspec.Struct, frozen=True, kw_only=True):
     counts: tuple[int, int, int] | None = None  # users besides the administrator, cohorts and jobs
     history: list[str] = []  # the snapshots that the ledger had written or descended from, this one included
     deleted: list[str] = []  # prefixes that the rows refer to, but that users deleted before they were copied
+    restarted: list[str] = []  # those of `deleted` whose jobs had only given their room back
     quarantined: list[Member] = []
 
 

@@ -10,7 +10,7 @@ from kinmul import __version__
 from kinmul.config import Config
 from kinmul.data.chunks import read_index
 from kinmul.errors import Corrupt, Refused, Unavailable
-from kinmul.integrity import agreement, claims, marks
+from kinmul.integrity import agreement, claims, deletions, marks
 from kinmul.ledger import Ledger, dump, schema
 from kinmul.ledger.access.withdrawals import Ended, Withdrawn
 from kinmul.ledger.records.figures import note_whole_backup
@@ -83,6 +83,7 @@ async def back_up(config: Config, archive: Archive, *, progress: Progress) -> Tr
         lost = wanted - fetcher.held
     asking = partial(asyncio.to_thread, dump.deleted_among, config, set(map(keys.prefix_of, lost)))
     deleted = await agreement.despite_outages(asking) if lost else set()
+    _, restarted = await deletions.among(store, sorted(deleted)) if deleted else ([], [])
     wanted = {key for key in wanted if keys.prefix_of(key) not in deleted}
     lost &= wanted
     manifest = SnapshotManifest(
@@ -95,6 +96,7 @@ async def back_up(config: Config, archive: Archive, *, progress: Progress) -> Tr
         counts=dumped.counts,
         history=dumped.history,
         deleted=sorted(deleted),
+        restarted=restarted,
         quarantined=dumped.quarantined,
     )
     archive.commit(draft, name, manifest)
@@ -218,6 +220,7 @@ async def restore(
         manifest.deleted,
         keep_access=keep_access,
         quarantined=manifest.quarantined,
+        restarted=manifest.restarted,
     )
     report.admin_token = None if keep_access else config.secrets.admin_token
     await _close(config, store)
