@@ -16,6 +16,7 @@ import pytest
 from kinmul.bundled.ceph import pairs, placement, rules, seals
 from kinmul.bundled.ceph.reports import Group, Heard, Report
 from kinmul.config import Node
+from tests.open_bugs.marker import BugShows, open_bug
 
 NODES = [Node(name=f"store-{n}", role="store", host=f"10.0.0.{n}", port=7300) for n in range(3)]
 ALL = range(3)
@@ -255,6 +256,16 @@ def test_the_model_finds_what_a_careless_rule_forgets(monkeypatch, has_ledger, w
     monkeypatch.setattr(where, rule, careless)
     with pytest.raises(Forgot):
         list(every_world(has_ledger))
+
+
+@pytest.mark.parametrize("keeper", [1, pytest.param(2, marks=open_bug("N1664"))])
+def test_the_first_two_that_were_stopped_in_turn_go_on_without_the_last(keeper):
+    world = next(every_world(has_ledger=True))
+    for event, *arguments in ("stop", 0, keeper), ("stop", 1, 2), ("stop", 2, 1), ("start", 0), ("start", 1):
+        getattr(world, event)(*arguments)
+        world.settle(ALL)
+    if world.joined() != (0, 1):
+        raise BugShows
 
 
 if __name__ == "__main__":

@@ -47,9 +47,11 @@ def await_going_on_without(stores, name):
 
 @pytest.mark.parametrize(("ending", "back"), [("kill", [A, B]), ("stop", [A, B]), ("kill", [B])])
 async def test_two_serve_again_and_the_third_catches_up_when_it_returns(stores, ending, back):
+    """The ledger ends first. Or the last two may make a mark in between, which the first lacks (N1664)."""
     objects = await confirmed(stores, "before")
-    for name in *back, C:
+    for name in "ledger-0", *back, C:
         getattr(stores, ending)(name)
+    stores.start("ledger-0")
     for name in back:
         stores.spawn(name)
     objects |= await confirmed(stores, "without the third")
