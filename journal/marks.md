@@ -71,6 +71,8 @@ markers went back with the disks. That is left to the marks.
 
 ## What remains although a node could know
 
+Reads' entries ([N1168](bugs/N1168-the-last-reads-can-leave-the-audit-log.md)), a renewed token's first use and a change across a swap ([N1163](bugs/N1163-a-change-is-confirmed-across-a-swap-of-disks.md)) have since got witnesses. This was the list before.
+
 - **A copy that lacks only what was not confirmed to anybody by a change's answer**: a job's progress, which is made again, and in the last second the audit log's reads and the first use of a renewed token.
 - **One request that is under way across the swap**, if the copy was also taken after the last mark: its write goes to one disk, and its mark to the other. Any earlier copy is noticed. The archiver looks for its tiles again if they may have waited over 2 s for their mark.
 - **Your own S3, or Ceph with all its disks old, is read for up to a second** before a coordinator notices, and so is the only store if it starts while the ledger is silent. Reads are held against their hashes,

@@ -68,4 +68,4 @@ It applies to every ledger but the replicated one, wherever the coordinators are
 
 After a power cut the service waits for four of six workers. If they never return, as under Slurm, it takes `accept-loss`. While the store and most witnesses are away, changes get a 503. So do those beside a full Ceph or S3 without workers, though a deletion still makes room.
 
-If all that knew of a change have lost their disks too, nothing is noticed. If most witnesses go back with the ledger while the others are away, it answers until one of those returns: that start looks exactly like a power cut which two workers did not survive. Waiting for all six would close this, and would stop the service after every such power cut. Nor is it noticed if a machine goes back with its memory while the store is away.
+If all that knew of a change have lost their disks too, nothing is noticed. If some go back with the ledger while the others that knew are away, it answers until one of those returns ([N1662](bugs/N1662-a-witness-goes-back-with-the-ledger.md)): that start looks exactly like a power cut which two workers did not survive. Waiting for all six would close this, and would stop the service after every such power cut. Nor is it noticed if a machine goes back with its memory while the store is away.

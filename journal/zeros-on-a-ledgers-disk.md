@@ -36,6 +36,7 @@ A search every minute leaves a gap, in which the primary may read a block that h
 | a trigger that refuses the first row of a lost block | The block's change is replicated although the transaction fails. |
 | compare each fetched row's key | It stops one wrong answer, and neither `not-found` nor the loss. |
 | compare indexes and tables in SQL | A scan marks the entries of a blank block as dead, which destroys the evidence. |
+| look at each transaction's count of blocks read from disk | Another session, or autovacuum, may have been the one to read the blank block. |
 | hold the tables in PostgreSQL's memory | Done for those of up to 32 MB, the most that a scan keeps. A million jobs take 4 GB. |
 | find a block that was filled again | Done, by its rows with two keys. The service then stops instead of answering wrongly for ever. |
 

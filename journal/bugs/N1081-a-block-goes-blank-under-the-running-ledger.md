@@ -4,10 +4,20 @@ Status: open. Found by a testing model.
 
 **How it showed.** With PostgreSQL alone: a block that it did not have in memory was zeroed, and its rows were gone without an error.
 
-**Cause.** PostgreSQL takes such a block for an unused one. Until the next search, the primary answers without those rows, and may put new rows there on every replica. The search then marks all disks, and only a backup helps.
+**Cause.** PostgreSQL takes a block of exactly 8,192 zeros for an unused one, and does not test its checksum. Any other damage is an error, and so is a blank block of an index.
 
-**What was tried.** [N1080](N1080-blank-blocks-that-were-not-searched.md) closed the other gaps, so the loss no longer stays unseen. Tables of up to 32 MB are now held in PostgreSQL's memory, which closes the gap for them while they stay there. [The design](../zeros-on-a-ledgers-disk.md) lists the ways that failed for larger ones.
+**When it bites.** The primary's disk must blank a table's block without reporting an error, and PostgreSQL must read it before the next search does. Searches are a minute apart, or a hundred times as long as one takes: about 200 s for each million rows. Tables under 32 MB are read into PostgreSQL's 128 MB before each search, which protects their blocks until other reads push them out.
 
-**What is left to try.** Nothing within PostgreSQL's public interfaces, but memory for the whole ledger. A filesystem with checksums, such as ZFS or Btrfs, turns such a block into an error.
+- Until that search, the primary answers as if those rows had never been.
+- If it only reads the block, the search takes that one disk out of use. The replicated ledger then loses nothing, and the only ledger stops and asks for a restore.
+- If it puts a new row there, the standbys repeat that, and lose the old rows too. The search marks all three disks, and only a backup helps.
+
+**What was tried.** [N1080](N1080-blank-blocks-that-were-not-searched.md) closed the other gaps, so the loss does not stay unseen. A search cannot close this one, however often it runs: the test must come between the disk and the first use of the block. [The design](../zeros-on-a-ledgers-disk.md#while-the-primary-runs) lists the ways in SQL, and why each fails.
+
+**What is left to try.** It has not been shown that no fix is possible. None of these was built:
+
+- A table access method in C that wraps PostgreSQL's own, and raises an error where an index leads into a blank block. It needs a build for the bundled PostgreSQL and for each distribution's, and scans without an index would pass it.
+- `shared_buffers` of four times the largest table. That only moves the limit, and the audit log grows without one.
+- A file system with checksums, such as ZFS or Btrfs, which turns such a block into an error. That is the operator's choice, so it is no fix.
 
 **Test.** `tests/ops/test_lost_blocks.py`, `test_a_large_table_keeps_its_rows_...`, expected to fail.

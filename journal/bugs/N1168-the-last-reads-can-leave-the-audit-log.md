@@ -12,4 +12,4 @@ Status: fixed. Found by a reviewing model.
 
 **Cost.** That read takes two more commits, a sync and a call to the witnesses. It was not timed. If the store has just stopped, and a coordinator or most witnesses are away too, it waits for up to 8 s.
 
-**What remains.** While the store and most witnesses are away, only the coordinator's files can know of a read. Nothing outside the ledger's machine can be told then, so the only other choice is to refuse the read, against the sixth promise.
+**What remains** is [N1663](N1663-a-read-without-any-witness.md).

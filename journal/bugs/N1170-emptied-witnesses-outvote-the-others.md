@@ -10,4 +10,4 @@ Status: fixed. Found by a testing model.
 
 **Test.** The last four in `tests/integrity/test_quorums.py`.
 
-**Cost.** Two small calls to each worker when it, the ledger or a coordinator starts. After a crash a frozen witness delays the service by 2 s. [What remains](../workers-as-witnesses.md#what-it-costs-and-what-remains) takes old disks on most witnesses too.
+**Cost.** Two small calls to each worker when it, the ledger or a coordinator starts. After a crash a frozen witness delays the service by 2 s. What remains is [N1662](N1662-a-witness-goes-back-with-the-ledger.md).

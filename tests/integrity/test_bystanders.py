@@ -17,6 +17,7 @@ from kinmul.ledger.database import servers_reached
 from kinmul.net import http, tls
 from kinmul.ops import up
 from tests.ledger.conftest import desk, server  # noqa: F401 (fixtures)
+from tests.open_bugs.marker import BugShows, open_bug
 
 
 @pytest.fixture
@@ -185,6 +186,20 @@ async def test_a_read_is_answered_without_any_witness_but_not_without_the_ledger
                 await witness.reads_witnessed("bob", {"job"})
         finally:
             desk.server.start()
+
+
+@open_bug("N1663")
+async def test_the_loss_of_such_a_reads_entry_in_the_audit_log_is_noticed(desk, store, tmp_path):  # noqa: F811
+    async with coordinator_beside(desk, store, {}) as witness:
+        await witness.round()
+        await witness.reads_witnessed("ann", {"job"})
+    crash(desk)
+    desk.server.sql("UPDATE marks SET issued = stored, confirmed = 0, unmarked_from = NULL")
+    desk.server.sql("DELETE FROM mark_gaps")
+    async with coordinator_beside(desk, store, Bystander(desk.server.config, tmp_path).routes()) as witness:
+        await witness.round()
+    if (await desk.open().marks.position()).compared:
+        raise BugShows
 
 
 async def test_a_stranger_at_a_workers_port_neither_witnesses_nor_raises_an_alarm(desk, store):  # noqa: F811

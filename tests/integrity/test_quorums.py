@@ -9,6 +9,7 @@ import pytest
 from kinmul.integrity import pool_witness
 from tests.integrity import test_every_order
 from tests.integrity.test_every_order import State
+from tests.open_bugs.marker import BugShows, open_bug
 
 NAMES = "abcdef"
 
@@ -105,3 +106,35 @@ async def test_a_witness_that_returns_after_it_was_dismissed_still_shows_the_los
     assert await state.serve("abcd", "up", changes=True) and state.rows.bystanders == (*"abcd",)
     await state.serve(NAMES, "up", changes=False)
     assert not await state.serve(NAMES, "up", changes=False)
+
+
+async def after_a_power_cut(*, went_back):
+    """If it went back, the ledger lacks a change that a, b and c knew of, and a has gone back with it."""
+    state = await in_service(NAMES)
+    state.copy_disk(stopped=False)
+    before = state.remembered
+    if went_back:
+        assert await confirms_without_the_store(state, "abc")
+        put_back(state, "a", before)
+    state.restart("crash", "old" if went_back else "own", "restarts")
+    assert state.lacks == went_back
+    state.lacks = False  # or `serve` would fail by itself
+    return state
+
+
+@open_bug("N1662")
+async def test_an_old_ledger_does_not_answer_on_the_word_of_a_witness_that_went_back_with_it():
+    state = await after_a_power_cut(went_back=True)
+    if await state.serve("adef", "up", changes=False):
+        raise BugShows
+
+
+async def test_the_nodes_that_are_up_then_hold_the_same_as_after_a_mere_power_cut():
+    def held(state):
+        known = {key: number for key, number in state.remembered.items() if key[0] in "adef"}
+        return vars(state.rows), state.marks - {"something was confirmed"}, state.seen, known
+
+    old, sound = [await after_a_power_cut(went_back=each) for each in (True, False)]
+    assert held(old) == held(sound)
+    assert await sound.serve("adef", "up", changes=False)
+    assert not await old.serve("abdef", "up", changes=False)
