@@ -1,8 +1,8 @@
 # N1660: `accept-loss` cancels a job that had only given its room back
 
-Status: fixed. Found by a reviewing model.
+Status: fixed. Found by a reviewing model, and shown by a testing model.
 
-**How it showed.** By reading, and then in the tests below. A job with a minimum is running when the ledger's disk is copied. Later it gives its room back and starts again. After `accept-loss` on that copy it is `cancelled`, though nobody had cancelled it (P1). A restore did the same if the job restarted during the backup's last round.
+**How it showed.** A job with a minimum is running when the ledger's disk is copied. Later it gives its room back and starts again. After `accept-loss` on that copy it is `cancelled`, though nobody had cancelled it (P1). A restore did the same if the job restarted during the backup's last round.
 
 **Cause.** The store's note says that a prefix was deleted, and not why. Every such job was taken for one that its user had ended.
 
