@@ -14,12 +14,16 @@ from kinmul.data import chunks
 from kinmul.errors import Refused, Unavailable
 from kinmul.integrity import bucket
 from kinmul.ledger.fairness import on_behalf_of
+from kinmul.ledger.records.ownership import JobProgress
 from kinmul.ops import doctor
 from kinmul.ops.backup import transfer
+from kinmul.ops.backup.archive import Archive
 from kinmul.store import keys
 from kinmul.store.client import GivenUp, Missing, Store
 from tests.backup.test_claims import CHUNK, Site, buckets, sites  # noqa: F401 (fixtures)
 from tests.ledger.conftest import server  # noqa: F401 (a fixture)
+from tests.ledger.desk import TILES
+from tests.ledger.test_erased_inputs import erase_ann
 
 
 @pytest.fixture
@@ -154,3 +158,22 @@ async def test_a_backup_loses_nothing_if_users_delete_during_each_of_its_rounds(
     await copy.restore(await site.back_up(tmp_path))
     assert copy.desk.server.sql("SELECT id FROM cohorts WHERE state = 'ready'") == [kept]
     assert await copy.objects(kept) == 2
+
+
+@pytest.mark.parametrize("owner", ["deletes it", "is erased"])
+async def test_a_backup_that_has_neither_a_results_tiles_nor_its_cohort_calls_them_lost(
+    site: Site, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, owner: str
+):
+    monkeypatch.setattr(transfer, "_ARCHIVE_STALLED_S", 0)
+    desk, cohort = site.desk, await site.upload()
+    await desk.furnish()
+    await desk.enrol_holders()
+    desk.server.sql(f"UPDATE cohorts SET user_name = 'ann', shared = true WHERE id = '{cohort}'")
+    job = (await desk.job((await desk.ledger.cohorts.find("bob", cohort))[cohort].facts, user="bob")).id
+    [claim] = await desk.claim()
+    await desk.ledger.ownership.commit(job, claim.epoch, TILES, JobProgress(), finished=True)
+    await (erase_ann(desk) if owner == "is erased" else desk.ledger.cohorts.delete("ann", cohort))
+    with (archive := Archive(tmp_path)).locked(writing=True):
+        report = await transfer.back_up(site.config, archive, progress=Mock())
+    lost = [keys.table_tile(job, tile.digest) for tile in TILES] if owner == "is erased" else []
+    assert report.unarchived == len(TILES) and report.lost == lost

@@ -170,7 +170,7 @@ async def test_a_downloads_first_read_waits_for_a_worker_and_not_for_a_mark(
         await witness.round()
         marked = await desk.ledger.marks.position()
         for user in "ann", "ann", "bob":
-            await witness.reads_witnessed(user, {"job"})
+            await witness.reads_witnessed(user, {1})
             told.append(worker._seen[marked.ledger])
         await worker.saving
     assert marked.issued < told[0] == told[1] < told[2]
@@ -179,11 +179,11 @@ async def test_a_downloads_first_read_waits_for_a_worker_and_not_for_a_mark(
 async def test_a_read_is_answered_without_any_witness_but_not_without_the_ledger(desk, store):  # noqa: F811
     async with coordinator_beside(desk, store, {}) as witness:
         await witness.round()
-        await witness.reads_witnessed("ann", {"job"})
+        await witness.reads_witnessed("ann", {1})
         desk.server.stop()
         try:
             with pytest.raises(Unavailable):
-                await witness.reads_witnessed("bob", {"job"})
+                await witness.reads_witnessed("bob", {1})
         finally:
             desk.server.start()
 
@@ -192,7 +192,7 @@ async def test_a_read_is_answered_without_any_witness_but_not_without_the_ledger
 async def test_the_loss_of_such_a_reads_entry_in_the_audit_log_is_noticed(desk, store, tmp_path):  # noqa: F811
     async with coordinator_beside(desk, store, {}) as witness:
         await witness.round()
-        await witness.reads_witnessed("ann", {"job"})
+        await witness.reads_witnessed("ann", {1})
     crash(desk)
     desk.server.sql("UPDATE marks SET issued = stored, confirmed = 0, unmarked_from = NULL")
     desk.server.sql("DELETE FROM mark_gaps")

@@ -128,6 +128,19 @@ async def test_a_read_is_witnessed_before_it_is_answered(desk):  # noqa: F811
         (cohort.id, cohorts.labels),
         (cohort.id, cohorts.record_read),
     ]:
-        for user, expected in ("ann", [{subject}]), ("bob", []):
+        for user in "ann", "bob":
             witness = await witness_of("GET /v1/jobs/j/manifest", partial(read, user, subject, *rest))
+            entries = desk.server.sql(f"SELECT id FROM audit WHERE action = 'read' AND subject = '{subject}'")
+            expected = [{*entries}] if user == "ann" else []
             assert [call.args[1] for call in witness.reads_witnessed.await_args_list] == expected
+
+
+async def test_so_is_one_that_gets_a_new_entry_just_after_a_read_that_needed_none(desk):  # noqa: F811
+    job, witness = await desk.done(), Witness(desk.ledger.marks, Mock(), pool=Mock())
+    witness.witnessed, waits = AsyncMock(), []
+    for older_by in "0 s", "0 s", "61 s":
+        desk.server.sql(f"UPDATE audit SET at = at - interval '{older_by}'")
+        gate = await witness_of("GET /v1/jobs/j/manifest", partial(desk.ledger.tables.get, "ann", job))
+        await witness.reads_witnessed(*gate.reads_witnessed.await_args.args)
+        waits.append(witness.witnessed.await_count)
+    assert waits == [1, 1, 2]

@@ -158,8 +158,8 @@ def _conclude(verb: str, report: "TransferReport", json: bool, afterword: str = 
     )
     if report.unarchived:
         text += (
-            f"\n{report.unarchived:,} tiles could not be archived first, so the snapshot lacks them. It has "
-            "their cohorts, and a restored cluster would compute them again"
+            f"\n{report.unarchived:,} tiles could not be archived first, so the snapshot lacks them. A "
+            "restored cluster would compute them again, unless their cohort's owner was erased"
         )
     if gone := sorted(set(report.lost) - set(report.unanswered)):
         text += (

@@ -53,7 +53,7 @@ class Witness:
         self._noting: asyncio.Task[None] | None = None
         self.deleting: asyncio.Task[None] | None = None
         self._logged = ""  # the refusal
-        self._reads: set[tuple[str, str]] = set()  # a user and a subject, witnessed since `_reads_from`
+        self._reads: set[tuple[str, int]] = set()  # a user and an audit entry, witnessed since `_reads_from`
         self._reads_from = 0.0
 
     async def witnessed(self, *, is_job: bool = False) -> None:
@@ -79,14 +79,14 @@ class Witness:
             del self._waiting[change]
         self._require_the_same_run()
 
-    async def reads_witnessed(self, user: str, subjects: Collection[str]) -> None:
-        """As `witnessed`, for the entries that reads have left in the audit log. A download waits only once.
+    async def reads_witnessed(self, user: str, entries: Collection[int]) -> None:
+        """As `witnessed`, for the entries that reads have left in the audit log. It waits once for each.
 
         A result must stay readable, so it returns also if neither the store nor enough workers can be told.
         """
         if now() > self._reads_from + READ_WINDOW_S:
             self._reads, self._reads_from = set(), now()
-        if not self._pool or (reads := {(user, subject) for subject in subjects}) <= self._reads:
+        if not self._pool or (reads := {(user, entry) for entry in entries}) <= self._reads:
             return
         try:
             await self.witnessed(is_job=True)

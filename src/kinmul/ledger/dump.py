@@ -62,13 +62,19 @@ WHERE {_KEPT}
 _CHOICES = f"""SELECT id, split_part(choice, ' ', 1) FROM cohorts
 WHERE ({_KEPT}) AND choice IS NOT NULL AND facts IS NOT NULL"""
 
-# A restored cluster finds no holder of the unarchived tiles, and computes them again from the pinned cohorts.
 # A tile that was given up for lost counts: the store may have it again, or an earlier backup the last copy.
-_TILES = """
+_WANTED_TILES = """
 SELECT DISTINCT coalesce(source, job_id || attempt), coalesce(pack, digest) FROM segments
 WHERE size_bytes > 0 AND job_id IN (
     SELECT table_id FROM jobs WHERE NOT deleted AND state NOT IN ('failed', 'cancelled'))
-    AND (job_id, tile) NOT IN (SELECT job_id, tile FROM unarchived_segments)
+"""
+_IS_ARCHIVED = "(job_id, tile) NOT IN (SELECT job_id, tile FROM unarchived_segments)"
+_STORED_TILES = f"{_WANTED_TILES} AND {_IS_ARCHIVED}"
+# A restored cluster finds no holder of the unarchived tiles, and computes them again from the pinned cohorts.
+# Without those, as after an erasure, a done table's tiles count, so that the backup finds them lost.
+_TILES = f"""{_WANTED_TILES} AND ({_IS_ARCHIVED} OR job_id IN (
+    SELECT id FROM jobs WHERE tiles_unarchived > 0 AND state = 'done' AND NOT
+        ARRAY[coalesce(repair_a, a), coalesce(repair_b, b)] <@ ARRAY(SELECT id FROM cohorts WHERE {_KEPT})))
 """
 
 # Loading rows does not advance the sequence that numbers them.
@@ -190,7 +196,7 @@ def write(config: Config, folder: Path) -> Dump:
 def stored(config: Config) -> tuple[list[tuple[str, str, int]], list[tuple[str, str]]]:
     """The cohorts and the tiles that were confirmed as stored and are still wanted, as `Dump` lists them."""
     with current_connection(config, _STORED_DEADLINE_S) as connection:
-        return connection.execute(_COHORTS).fetchall(), connection.execute(_TILES).fetchall()
+        return connection.execute(_COHORTS).fetchall(), connection.execute(_STORED_TILES).fetchall()
 
 
 def deleted_among(config: Config, prefixes: Collection[str]) -> set[str]:

@@ -36,7 +36,7 @@ from kinmul.coordinator.service import Service
 from kinmul.coordinator.user_limits import Queued, Turn, Turns
 from kinmul.errors import Refused, Unavailable
 from kinmul.integrity import marks
-from kinmul.ledger.access.audit import subjects_read
+from kinmul.ledger.access.audit import read_entries
 from kinmul.ledger.access.users import ADMIN, User
 from kinmul.ledger.database import servers_reached
 from kinmul.ledger.fairness import on_behalf_of
@@ -142,7 +142,7 @@ class RequestGate:
             return
         request = Request(scope, receive)
         servers_reached.set(set())
-        subjects_read.set(read := set[str]())
+        read_entries.set(read := set[int]())
         request.state.user = user = await self._user_of(request)
         with self._requests.holding(user.name, 1), on_behalf_of(user.name), ExitStack() as held:
             if serving := scope["state"].get(SERVING):

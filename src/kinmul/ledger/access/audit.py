@@ -6,11 +6,10 @@ holds for reads too: if the entry cannot be stored, the rows that were read are 
 
 from contextvars import ContextVar
 from datetime import datetime
-from typing import TypeVar
 
 import msgspec
 
-from kinmul.ledger.database import IN_INDEX_ORDER, Database
+from kinmul.ledger.database import IN_INDEX_ORDER, Database, Row
 from kinmul.ledger.lineage import every_version_ever
 from kinmul.protocol.models import AuditAction
 
@@ -19,27 +18,28 @@ READ_WINDOW_S = 60
 
 LOG = "INSERT INTO audit (actor, action, subject, owner, detail)"
 
-# Whoever sets it learns which cohorts and jobs its calls have logged as read.
-subjects_read: ContextVar[set[str]] = ContextVar("subjects_read")
-
-T = TypeVar("T")
+# Whoever sets it learns the IDs of the entries that record its reads.
+read_entries: ContextVar[set[int]] = ContextVar("read_entries")
 
 
-def log_read(table: str, condition: str) -> str:
-    """A statement which records that %(user)s reads the cohort or job that meets the condition.
+def logging_read(query: str, table: str, condition: str) -> str:
+    """The query, which now also records that %(user)s reads the cohort or job that meets the condition.
 
-    Use it in a WITH clause of the reading query. Both then see the same shares.
+    Both see the same shares. Pass its rows through `was_read`.
     """
-    return f"""{LOG} SELECT %(user)s, 'read', id, user_name, NULL FROM {table} WHERE {condition}
-        AND NOT EXISTS (
-            SELECT FROM audit WHERE action = 'read' AND subject = %(id)s AND actor = %(user)s
-                AND at > now() - interval '{READ_WINDOW_S} s')"""
+    return f"""WITH earlier AS (
+        SELECT id FROM audit WHERE action = 'read' AND subject = %(id)s AND actor = %(user)s
+            AND at > now() - interval '{READ_WINDOW_S} s' LIMIT 1
+    ), logged AS (
+        {LOG} SELECT %(user)s, 'read', id, user_name, NULL FROM {table}
+        WHERE {condition} AND NOT EXISTS (TABLE earlier) RETURNING id
+    ) SELECT found.*, coalesce((TABLE earlier), (TABLE logged)) AS audit_entry FROM ({query}) AS found"""
 
 
-def was_read(subject: str, rows: list[T]) -> list[T]:
-    """Passes on the rows of a query that has `log_read`, and notes the subject if there are any."""
+def was_read(rows: list[Row]) -> list[Row]:
+    """Passes on the rows of a query from `logging_read`, and notes their entry if there are any."""
     if rows:
-        subjects_read.get(set()).add(subject)
+        read_entries.get(set()).add(rows[0]["audit_entry"])
     return rows
 
 

@@ -10,7 +10,7 @@ import msgspec
 from kinmul.config import PolicySettings
 from kinmul.data.endings import named_like_files
 from kinmul.errors import Refused, Unavailable
-from kinmul.ledger.access.audit import LOG, log_read, was_read
+from kinmul.ledger.access.audit import LOG, logging_read, was_read
 from kinmul.ledger.access.sharing import (
     IN_TURN,
     is_shared,
@@ -618,18 +618,18 @@ class Cohorts:
 
     async def labels(self, user: str, cohort_id: str, *, omit_markers: bool = False) -> PackedLabels | None:
         """The audit log records the read."""
-        readable = f"id = %(id)s AND {VISIBLE}"
         markers = "''::bytea" if omit_markers else "marker_labels"
-        sql = f"""WITH logged AS ({log_read("cohorts", readable)})
-            SELECT label_digests, sample_labels, {markers} AS marker_labels FROM cohorts WHERE {readable}"""
-        rows = await self._database.read(PackedLabels, sql, {"user": user, "id": cohort_id})
-        return next(iter(was_read(cohort_id, rows)), None)
+        rows = await self._read(user, cohort_id, f"label_digests, sample_labels, {markers} AS marker_labels")
+        return msgspec.convert(rows[0], PackedLabels) if rows else None
 
     async def record_read(self, user: str, cohort_id: str) -> bool:
         """Notes in the audit log that workers read the cohort for this user. False if the user may not."""
+        return bool(await self._read(user, cohort_id, "id"))
+
+    async def _read(self, user: str, cohort_id: str, columns: str) -> list[dict[str, Any]]:
         readable = f"id = %(id)s AND {VISIBLE}"
-        sql = f"WITH logged AS ({log_read('cohorts', readable)}) SELECT 1 FROM cohorts WHERE {readable}"
-        return bool(was_read(cohort_id, await self._database.run(sql, {"user": user, "id": cohort_id})))
+        sql = logging_read(f"SELECT {columns} FROM cohorts WHERE {readable}", "cohorts", readable)
+        return was_read(await self._database.run(sql, {"user": user, "id": cohort_id}))
 
     async def change(
         self, user: str, cohort_id: str, name: str | None, shared: bool | None, revision: int | None = None

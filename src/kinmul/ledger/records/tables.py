@@ -7,9 +7,9 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from kinmul.ledger.access.audit import log_read, was_read
+from kinmul.ledger.access.audit import logging_read, was_read
 from kinmul.ledger.access.sharing import RESULT_IS_SHARED, is_shared
-from kinmul.ledger.database import IN_INDEX_ORDER, Database
+from kinmul.ledger.database import IN_INDEX_ORDER, Database, Row
 from kinmul.ledger.records.archive import UnarchivedTile
 from kinmul.ledger.records.ownership import LOCK_JOB
 from kinmul.ledger.records.scrubbing import DUE_TILES, SUSPECT, TAKEN
@@ -56,10 +56,8 @@ _TILE_DIGEST = np.dtype([("tile", "<u4"), ("digest", "V32")])
 
 _READABLE = f"""j.id = %(id)s AND j.state = 'done' AND NOT j.deleted
     AND (j.user_name = %(user)s OR {RESULT_IS_SHARED})"""
-_LOGGED = f"WITH logged AS ({log_read('jobs j', _READABLE)})"
 
 _TABLE = f"""
-{_LOGGED}
 SELECT j.table_id, j.plan, j.transposed, t.version, t.ended_at AS computed_at, j.a, b.id AS b,
     a.facts ->> 'digest' AS a_digest, b.facts ->> 'digest' AS b_digest,
     CASE WHEN wanted THEN a.sample_labels ELSE '' END AS row_labels,
@@ -74,7 +72,6 @@ WHERE {_READABLE}
 """
 _IN_SPAN = "job_id = j.table_id AND tile >= %(start)s AND tile < %(stop)s"
 _SPAN = f"""
-{_LOGGED}
 SELECT j.table_id, span.* FROM jobs j, LATERAL (
     SELECT coalesce(sum(1 + cardinality(following)), 0) AS tiles,
         count(*) FILTER (WHERE {HAS_RECORDS}) AS parts,
@@ -166,7 +163,7 @@ class Tables:
     async def get(self, user: str, job_id: str, most_labels_bytes: int | None = None) -> TableRecord | None:
         """Leaves the labels out if a cohort's take more than this."""
         most = 2**31 - 1 if most_labels_bytes is None else most_labels_bytes
-        rows = was_read(job_id, await self._database.run(_TABLE, {"user": user, "id": job_id, "most": most}))
+        rows = await self._read(_TABLE, {"user": user, "id": job_id, "most": most})
         return msgspec.convert(rows[0], TableRecord, str_keys=True) if rows else None
 
     async def digests(self, table_id: str) -> list[NDArray[np.void]]:
@@ -182,14 +179,18 @@ class Tables:
     async def span(self, user: str, job_id: str, start: int, stop: int) -> Span | None:
         """None unless the job is done and the user may read it."""
         values = {"user": user, "id": job_id, "start": start, "stop": stop}
-        return next(iter(was_read(job_id, await self._database.read(Span, _SPAN, values))), None)
+        rows = await self._read(_SPAN, values)
+        return msgspec.convert(rows[0], Span) if rows else None
 
     async def locate(self, user: str, job_id: str, tiles: list[int]) -> dict[int, StoredSegment]:
         """The segment of each of these tiles that the table has, if it is done and the user may read it."""
-        sql = f"""{_LOGGED}, readable AS MATERIALIZED (SELECT table_id FROM jobs j WHERE {_READABLE})
+        sql = f"""WITH readable AS MATERIALIZED (SELECT table_id FROM jobs j WHERE {_READABLE})
             {described(with_tiles("(TABLE readable)"))}"""
         values = {"user": user, "id": job_id, "tiles": tiles}
-        return by_tile(was_read(job_id, await self._database.read(StoredSegment, sql, values)), tiles)
+        return by_tile(msgspec.convert(await self._read(sql, values), list[StoredSegment]), tiles)
+
+    async def _read(self, query: str, values: Row) -> list[Row]:
+        return was_read(await self._database.run(logging_read(query, "jobs j", _READABLE), values))
 
     async def segments(self, table_id: str) -> list[StoredSegment]:
         """Those that have any bytes."""
