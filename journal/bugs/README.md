@@ -10,12 +10,14 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1345 | [PC-Relate distorts the kinships of people who have markers that nearly all of their ancestry's training samples lack](N1345-markers-that-an-ancestry-lacks.md) | simulation |
 | N1603 | [`--align` refuses PLINK 1's file of a typed family if all its markers are very common](N1603-plink-1s-family-at-very-common-markers.md) | a testing model |
 | N1081 | [A block of a large table that goes blank under the running ledger is noticed only after some minutes](N1081-a-block-goes-blank-under-the-running-ledger.md) | a testing model |
+| N1662 | [An old ledger can answer if a witness went back with it and two others are away](N1662-a-witness-goes-back-with-the-ledger.md) | a testing model |
+| N1663 | [A read's audit entry can be lost unnoticed if the store and most witnesses were away](N1663-a-read-without-any-witness.md) | a reviewing model |
 | N1132 | [Small jobs can wait behind larger ones, after 50,000 jobs beside one long job or behind a job that far outlasts its forecast](N1132-small-jobs-can-wait-behind-larger-ones.md) | a reviewing model |
 | N1138 | [A job waits until something is deleted if later uploads take its room](N1138-a-job-waits-for-room-until-something-is-deleted.md) | a reviewing model |
 | N1201 | [After a power cut, a store of four or more nodes waits for every node](N1201-a-larger-store-waits-for-every-node.md) | a reviewing model |
 | R33 | [With TLS, a 16 x 16 job can take minutes if all its spares are frozen and many workers share a core](R33-a-wide-code-under-tls.md) | the suite |
 | N1380 | [After a power cut, two nodes of the replicated ledger wait for the third, or for an empty one in its place](N1380-two-ledger-nodes-wait-for-the-third.md) | a testing model |
-| N1502 | [`doctor` does not name a result that is damaged and cannot be computed again](N1502-the-doctor-misses-lost-results.md) | a testing model |
+| N1664 | [Two store nodes that were stopped in turn may wait for the third](N1664-store-nodes-that-were-stopped-in-turn.md) | a testing model |
 | N162 | [An account on a cluster's own machine can use up the ledger's connections](N162-other-programs-ports-are-unbounded.md) | a testing model |
 | N1200 | [Without `--tls`, a relay at a stopped ledger's port can read and change what coordinators ask](N1200-the-bundled-ledger-speaks-no-tls.md) | a reviewing model |
 | N1202 | [Whoever takes over a worker can read and delete the whole store, and run code on the other workers](N1202-a-worker-holds-the-stores-key.md) | a reviewing model |
@@ -26,6 +28,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
+| N1502 | [`doctor` does not name a result that is damaged and cannot be computed again](N1502-the-doctor-misses-lost-results.md) | a testing model |
 | N1311 | [Without `--absent ref`, a person who was cut out of a small joint VCF can get too low kinships under `--align`](N1311-a-person-cut-out-of-a-larger-file.md) | a testing model |
 | N1312 | [An earlier client keeps those wrong answers that the service cannot see, until it is upgraded](N1312-an-old-client-keeps-some-wrong-answers.md) | a testing model |
 | N1315 | [A joint VCF of over 20 lines without any heterozygous call may not be filled by `--absent ref`, so NSNP is too low and IBS0 is off](N1315-many-inbred-lines-are-not-filled.md) | a testing model |
@@ -591,3 +594,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1602 | [`--keep` hides that a `.bed` or `.pgen` holds only variant sites, unless its samples are a multiple of four](N1602-keep-hides-a-beds-kind.md) | a testing model |
 | N1604 | [An array cannot be read while another thread imports xarray](N1604-an-import-in-another-thread.md) | a testing model |
 | N1605 | [`--absent ref` fills the filtered sites of a joint VCF of 8 to 25 people again](N1605-absent-ref-fills-filtered-files-again.md) | a testing model |
+| N1660 | [`accept-loss` cancels a job that had only given its room back](N1660-accept-loss-cancels-a-job-that-restarted.md) | a reviewing model |
+| N1661 | [A request from before a restore undoes changes that were made after it](N1661-a-late-request-outlives-a-restore.md) | a reviewing model |
+| N1665 | [A reader's second entry in the audit log is not witnessed](N1665-a-second-minutes-read-is-not-witnessed.md) | a testing model |
+| N1666 | [A backup exits with 0 though it has neither a result nor its cohort](N1666-a-backup-omits-a-result-and-exits-0.md) | a testing model |
