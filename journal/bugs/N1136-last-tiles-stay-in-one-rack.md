@@ -14,3 +14,4 @@ computed while the other rack was away, also after that rack had returned. Nothi
 
 **Test.** The last of `tests/archive/test_racks.py`, which timed out without the fix; `tests/archive/test_holding.py`; `test_only_a_copy_of_that_very_segment...` in `tests/ledger/test_archive.py`.
 The simulator's expected failure is gone, since the scheduler still accepts such a tile.
+The test on real nodes passed all twelve repeats, two of them on two busy cores.
