@@ -10,4 +10,4 @@ Status: fixed. Found by a testing model.
 
 **Cost.** Appending a frame counts up to 2,048 of the cohort's samples.
 
-**Test.** `test_a_frame_that_counts_the_other_allele_is_not_appended_to_a_frame` in `tests/growing/test_appending.py`.
+**Test.** `test_a_frame_that_counts_the_other_allele_is_not_appended_to_a_frame` in `tests/growing/test_appending.py`. It fails with the fix taken out.

@@ -11,4 +11,4 @@ and so are its appends and its models for PC-Relate. Refusing every job was not 
 
 **Cost.** Those commands need an upgraded client, and learn that only when the upload ends. A program that uses httpx and copies such steps must set a `User-Agent`.
 
-**Test.** `tests/api/test_earlier_clients.py`.
+**Test.** `tests/api/test_earlier_clients.py`. Each fails with the fix taken out.

@@ -10,4 +10,4 @@ Status: fixed. Found by a testing model.
 
 **Cost.** Such a submission counts up to 2,048 samples of each cohort, so it is refused, and not queued, while no workers are live. Jobs on files are as before.
 
-**Test.** `tests/api/test_counted_alleles.py`.
+**Test.** `tests/api/test_counted_alleles.py`. It fails with the fix taken out.
