@@ -3,6 +3,7 @@
 Status: open. Found by a testing model.
 
 **How it shows.** All roles lose their power, and one machine does not return. The two ledgers that do elect nobody, so the store has no witness either (K4, P34). This was half of N1201.
+The same wait was once seen without a general cut: the primary lost its power 7 s after a standby's crash, before that one had caught up.
 
 **Cause.** After a crash either disk may be an old copy, and a commit may have been only on it and on the dead machine.
 

@@ -15,4 +15,4 @@ We first blamed the monitors' spacing of their decisions, and restarted only tho
 **Cost and limits.** The store pauses for some seconds at such a step. Clocks that disagree between machines are another matter, which `doctor` reports.
 After a step back, `kinmul jobs` lists new jobs among the older ones, by their times.
 
-**Test.** `tests/store/test_clock_steps.py`. Its step back fails without the fix, and with the first attempt.
+**Test.** `tests/store/test_clock_steps.py`. Its step back fails without the fix, and with the first attempt. It passed 12 of 12 repeats, two of them on two busy cores.

@@ -157,7 +157,7 @@ class Trials:
 
     def ports(self):
         for node in self.cluster.role("store"):
-            status = httpx.get(f"{self.cluster.url_of(node)}/kinmul/?list-type=2").status_code
+            status = httpx.get(f"{self.cluster.url_of(node)}/kinmul/?list-type=2", verify=False).status_code
             self.trial(49, "the store wants a signature", status == 403, status)
         for node, user in itertools.product(self.cluster.role("ledger"), ("postgres", "kinmul")):
             try:
