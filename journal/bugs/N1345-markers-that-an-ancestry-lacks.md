@@ -1,20 +1,21 @@
 # N1345: PC-Relate distorts the kinships of people who have markers that nearly all of their ancestry's training samples lack
 
-Status: open. Found by simulation.
+Status: fixed. Found by simulation.
 
 **How it showed.** Thirty training samples from abroad lack half of the markers.
 
-- Two fully typed strangers from there, who do not train, get 0.15, also with the true components.
-- If three of the thirty are fully typed, those become a component of their own, and a parent and child get 0.17. The command names the three.
+- Two fully typed strangers from there, who do not train, got 0.18, and 0.15 with the true components.
+- If three of the thirty are fully typed, those became a component of their own, and a parent and child got 0.19.
 
-One population does the same: where 95 of 100 people had a twentieth of the markers, two fully typed strangers who did not train got 0.13.
+One population did the same: where 95 of 100 people had a twentieth of the markers, two fully typed strangers who did not train got 0.13.
 
-**Cause.** Nothing says what that ancestry's frequencies are at those markers.
+**Cause.** Nothing says what that ancestry's frequencies are at those markers. And the search took a missing call for the mean, so it saw an ancestry in the three.
 
-**What was tried.** No way of placing the samples helps ([the journal](../placing-samples.md)), and no ridge can. Dropping a marker whenever a component's carriers lack it would,
-on paper, lose most markers of a cohort with several small ancestries. The fix that is left is to let such a marker not count for that ancestry's samples alone. That changes the model's format,
-both screens and both recounts.
+**Fix.** Such markers do not count for those samples (`analyses/steps/unfitted.py`), and the search rests on the markers that the arrays share (`arrays.py`). The strangers now get 0.029, and the child 0.247.
+If too few markers would be left, and two samples would pass for relatives, the job fails and names the remedy. [N1621](N1621-arrays-that-share-few-markers.md) is what remains there.
+[The journal](../markers-that-an-ancestry-lacks.md) has the options. No earlier regression over missing calls is reused, and `verify` rejects a result that lacks its groups.
 
-**Until then,** exclude those markers, or compare with KING, as the review does.
+**Cost.** With missing calls, up to 20 more steps. With several arrays, about twice the search and twice the regression. The pairs of a sample in a group pass the first screen, and scatter more. None of this was timed.
+A submission has the new field `groups`, and a `.pcs` file may have `GROUP` columns.
 
-**Test.** `tests/open_bugs/test_untyped_ancestry.py`.
+**Test.** `tests/pc_relate/test_arrays.py`, and `test_markers_that_an_ancestrys_training_samples_lack_…` in `test_job.py`.

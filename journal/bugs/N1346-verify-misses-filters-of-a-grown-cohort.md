@@ -8,6 +8,6 @@ Status: fixed. Found by a testing model.
 
 **Fix.** Those options go to the first upload and the whole only if the provenance records them, or there is a second cohort, whose they may be. What was filtered midway is rebuilt and filtered first.
 
-With two cohorts, a filter that only one of them had, such as `--maf`, can still make `verify` refuse.
+[N1623](N1623-verify-filters-both-cohorts.md) does the same for two cohorts.
 
 **Test.** `test_verify_gives_a_choice_of_markers_to_the_other_cohort_too` and `test_verify_follows_a_filter_of_the_batches_alone_or_between_them` in `tests/pc_relate/test_job.py`.

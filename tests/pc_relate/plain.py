@@ -41,10 +41,10 @@ def filled(calls, design):
     return whole
 
 
-def kinships(calls, scores, trains):
+def kinships(calls, scores, trains, counted=True):
     called, design = calls < 3, np.column_stack([np.ones(len(calls)), scores])
     own = design @ np.linalg.lstsq(design[trains], filled(calls[trains], design[trains]))[0] / 2
-    counts = called & (own > 0.01) & (own < 0.99)
+    counts = called & counted & (own > 0.01) & (own < 0.99)
     residuals, deviations = (calls - 2 * own) * counts, np.sqrt(own * (1 - own) * counts)
     with np.errstate(invalid="ignore"):
         return residuals @ residuals.T / (4 * deviations @ deviations.T)

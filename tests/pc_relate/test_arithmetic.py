@@ -10,7 +10,7 @@ from msgspec import UNSET
 from kinmul.analyses import grm, pc_relate_screen
 from kinmul.analyses.interface import ExactTile
 from kinmul.analyses.pc_relate import PcRelate, PcRelateMatrix
-from kinmul.analyses.steps import ancestry, ancestry_model
+from kinmul.analyses.steps import ancestry, ancestry_model, unfitted
 from kinmul.analyses.steps.ancestry import VERSION, Ancestry, Regression
 from kinmul.analyses.steps.interface import NoAnswer, as_codes
 from kinmul.arithmetic.kernel import Stop
@@ -41,16 +41,25 @@ def each_path(request, monkeypatch):
     monkeypatch.setenv("KINMUL_CHECK", request.param)
 
 
-def fitted(calls, trains, version=VERSION, **fields):
+def fitted(calls, trains, version=VERSION, groups=unfitted.MOST_GROUPS, **fields):
+    fields |= {"groups": groups}
     analysis = Ancestry(training=np.packbits(trains, bitorder="little").tobytes(), version=version, **fields)
     answer = run(analysis if "predicts_missing" in fields else analysis.as_planned(has_missing=True), calls)
-    used = answer.by_sample.any(axis=0)
-    return answer.by_sample[:, used].copy(order="C"), answer.by_marker[:, used].T
+    return model_of(answer, has_groups=bool(analysis.groups))
 
 
-def regressed(calls, scores, trains):
+def model_of(answer, *, has_groups):
+    end = answer.by_sample.shape[1] - has_groups
+    used = np.flatnonzero(answer.by_sample[:, :end].any(axis=0))
+    bits = (each[:, end:].sum(axis=1).astype(np.int32) for each in (answer.by_sample, answer.by_marker))
+    members, left_out = unfitted.Groups(*bits).as_terms()
+    scores = np.hstack([answer.by_sample[:, used], members.T])
+    return scores.copy(order="C"), np.vstack([answer.by_marker[:, used].T, left_out])
+
+
+def regressed(calls, scores, trains, **fields):
     numbers = ancestry_model.in_rows(np.column_stack([trains, scores]).astype("f"), calls.shape[1])
-    return run(Regression(components=scores.shape[1]).as_planned(has_missing=True), calls, numbers)
+    return run(Regression(components=scores.shape[1], **fields).as_planned(has_missing=True), calls, numbers)
 
 
 def by_definition(calls, scores, coefficients):
@@ -171,7 +180,7 @@ def test_the_model_and_both_reducers_give_their_recorded_bits(each_path, version
     """A lost tile must be computed again to its recorded hash, also by a later version."""
     noise = np.frombuffer(blake3(b"genotypes").digest(93 * 700), np.uint8).reshape(93, 700)
     calls = np.where(noise[3:] < 128, noise[np.arange(90) % 3] % 3, noise[3:] % 4).astype(np.uint8)
-    model = fitted(calls, founders(90), version, predicts_missing=predicts)
+    model = fitted(calls, founders(90), version, UNSET, predicts_missing=predicts)
     pairs = np.column_stack(np.triu_indices(90))
     recounted = np.hstack([pairs, np.ones((len(pairs), 5), int), next(recounts(calls, *model, pairs))])
     tile = ExactTile([], range(90), range(90), 700, recounted=recounted, scores=model[0])
@@ -262,7 +271,11 @@ def test_one_of_each_set_of_inbred_duplicates_trains():
 
 def test_millions_of_markers_fit_the_default_memory_and_change_no_bit():
     for markers in 800_000, 3_000_000:
-        analysis = Ancestry(version=VERSION, columns_at_once=ancestry.columns_at_once(16, markers))
+        analysis = Ancestry(
+            version=VERSION,
+            columns_at_once=ancestry.columns_at_once(16, markers),
+            groups=unfitted.MOST_GROUPS,
+        )
         analysis = analysis.as_planned(has_missing=True)
         job = SimpleNamespace(reducer=analysis, a=SimpleNamespace(samples=3000, markers=markers, missing=1))
         assert leader_bytes(job) < LEADING_SHARE * 2**31

@@ -33,6 +33,7 @@ from tests.examples.test_examples import run as run_example
 from tests.gateway.test_reading import tile_files
 from tests.genotypes.writers import study, write
 from tests.pc_relate.plain import BOUND, families, founders, kinships, planted
+from tests.pc_relate.test_arrays import untyped_ancestry
 from tests.pc_relate.test_missing_calls import two_platforms
 from tests.steps.local import exact_components
 from tests.waiting import wait_until
@@ -74,9 +75,9 @@ def prepared(client, **code):
     return request, contents(request.submit())
 
 
-def assert_as_in_float64(pairs, calls, scores=None):
+def assert_as_in_float64(pairs, calls, scores=None, counted=True):
     model, found = pcs.used_by(pairs), pairs.read()
-    exact = kinships(calls, model[:, 1:] if scores is None else scores, model[:, 0] > 0)
+    exact = kinships(calls, model[:, 1:] if scores is None else scores, model[:, 0] > 0, counted)
     assert np.allclose(found["kinship"], exact[found["row"], found["column"]], 0, BOUND, equal_nan=True)
     wanted = np.ones_like(exact) if pairs.outline.minimum is None else exact >= pairs.outline.minimum
     assert np.array_equal(np.column_stack([found["row"], found["column"]]), np.argwhere(np.triu(wanted, 1)))
@@ -264,7 +265,9 @@ def test_the_samples_of_a_smaller_array_train_too(client):
     pairs = related(client, calls := two_platforms(rows >= 170, rows % 10 > 0))
     assert pairs.read()[["row", "column"]].tolist() == [(180, 200)]
     assert pcs.used_by(pairs)[:, 0].sum() > 190
-    assert_as_in_float64(pairs, calls)
+    counted = np.ones(calls.shape, bool)
+    counted[170::10, :4000] = False  # which only these four from abroad have
+    assert_as_in_float64(pairs, calls, pcs.used_by(pairs)[:, 1:2], counted)
 
 
 def test_an_ancestrys_only_fully_typed_sample_and_its_child_are_of_the_first_degree(client, tmp_path):
@@ -273,6 +276,38 @@ def test_an_ancestrys_only_fully_typed_sample_and_its_child_are_of_the_first_deg
     (pairs := related(client, calls)).save(out := tmp_path / "a.kin0")
     assert pairs.read()[["row", "column", "kinship"]].tolist() == [(180, 200, pytest.approx(0.25, abs=0.03))]
     assert kinmul.verify(out, np.where(calls == 3, -1, calls.astype(np.int8)), missing="pairwise").pairs == 1
+
+
+@pytest.mark.parametrize("scores", [None, np.arange(201.0)[:, None] // 170], ids=["found", "given"])
+def test_markers_that_an_ancestrys_training_samples_lack_do_not_count_for_it(
+    cluster, client, page, tmp_path, scores
+):
+    calls, trains = untyped_ancestry()
+    given = np.where(calls == 3, -1, calls.astype(np.int8))
+    with pytest.warns(UserWarning, match=r"their ancestry lack them \(3\): 198, 199, 200"):
+        pairs = related(client, calls, 0.0442, train=trains, pcs=scores)
+        matrix = kinmul.grm(
+            given, client, sparse=0.0884, missing="pairwise", method="pc-relate", train=trains, pcs=scores
+        )
+    assert pairs.read()[["row", "column", "kinship"]].tolist() == [(180, 200, pytest.approx(0.25, abs=0.03))]
+    assert "from 1 principal components" in pairs.provenance["methods"]
+    pairs.save(out := tmp_path / "a.kin0")
+    matrix.save(tmp_path / "a")
+    assert kinmul.verify(out, given, missing="pairwise").pairs == 1
+    assert kinmul.verify(tmp_path / "a.grm.sp", given, missing="pairwise").tolerance < 1e-3
+
+    text = pcs.beside(out).read_text()
+    assert text.startswith("#FID\tIID\tTRAINED\tPC1\tGROUP1\n")
+    assert pcs.GivenComponents.read(str(pcs.beside(out))).scores.shape == (201, 1)
+    sign_in(page, cluster.token)
+    page.evaluate("job => location.hash = job", pairs.outline.job)
+    assert (
+        download(page, page.locator("#downloads button", has_text=".pcs").inner_text()[2:]).read_text()
+        == text
+    )
+    pcs.beside(out).write_text(text.removesuffix("1\n") + "0\n")
+    with pytest.raises(kinmul.Corrupt, match="training samples lack"):
+        kinmul.verify(out, given, missing="pairwise")
 
 
 def test_a_number_of_components_makes_no_relatives_on_a_smaller_array(client, tmp_path):
@@ -298,6 +333,20 @@ def test_failed_samples_that_share_few_markers_do_not_train_a_number_of_componen
     calls = (rng := np.random.default_rng(0)).binomial(2, 0.3, (60, 30_000))
     calls[40:][rng.random((20, 30_000)) > 0.02] = 3
     assert np.array_equal(pcs.used_by(related(client, calls, pcs=2))[:, 0], np.arange(60) < 40)
+
+
+def test_a_small_array_trains_a_number_of_components_however_many_markers_the_cohort_has(client):
+    rng = np.random.default_rng(0)
+    calls = rng.binomial(2, rng.beta(3, 3, (2, 60_000)).repeat([60, 20], axis=0))
+    calls[60:, 1000:] = 3
+    assert pcs.used_by(pairs := related(client, calls, 0.0884, pcs=1))[60:, 0].sum() > 15
+    assert not len(pairs.read())
+
+
+def test_failed_samples_that_could_show_a_second_degree_do_not_train_a_number_of_components(client):
+    calls = (rng := np.random.default_rng(0)).binomial(2, 0.3, (50, 200_000))
+    calls[40:][rng.random((10, 200_000)) > 0.01] = 3
+    assert np.array_equal(pcs.used_by(related(client, calls, pcs=2))[:, 0], np.arange(50) < 40)
 
 
 def test_nearly_empty_samples_in_a_given_training_set_do_not_become_components(client):
@@ -422,6 +471,26 @@ def test_verify_gives_a_choice_of_markers_to_the_other_cohort_too(client, tmp_pa
     assert kinmul.verify(
         out, first, other, batches=[batch], align=True, chr="1,2", **given
     ).provenance_compared
+
+
+@pytest.mark.parametrize("grown", [False, True], ids=["uploaded", "grown"])
+@pytest.mark.parametrize("filtered", ["a", "b", "ab"])
+def test_verify_gives_a_filter_only_to_the_cohorts_that_had_it(client, tmp_path, filtered, grown):
+    people, given = replace(study(90, 2000), calls=families(90, 2000)), {"missing": "pairwise", "align": True}
+    first, batch, other = (
+        write(people.take(slice(top, top + 30)), tmp_path / f"{top}.bed") for top in (0, 30, 60)
+    )
+    a, b = (
+        client.upload(file, missing="pairwise", maf=0.1 if side in filtered else None)
+        for side, file in zip("ab", (first, other), strict=True)
+    )
+    a = client.append(a, batch, **given) if grown else a
+    kinmul.multiply(a, b, client=client, **given).save(table := tmp_path / "t.npy")
+    kinmul.kinship(a, b, 0.0442, client=client, **given).save(pairs := tmp_path / "t.kin0")
+    for out in table, pairs:
+        assert kinmul.verify(out, first, other, batches=[batch] * grown, maf=0.1, **given).provenance_compared
+        with pytest.raises(kinmul.Refused):
+            kinmul.verify(out, first, other, batches=[batch] * grown, maf=0.2, **given)
 
 
 def test_verify_aligns_a_grown_cohort_as_a_whole_only_if_its_job_did(client, tmp_path):

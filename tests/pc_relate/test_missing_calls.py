@@ -48,7 +48,8 @@ def test_an_ancestrys_only_fully_typed_sample_is_placed_among_the_others(columns
     calls, trains = two_platforms(ROWS >= 170, (ROWS >= 170) & (ROWS != 180)), np.arange(201) < 200
     model = fitted(calls, trains, columns_at_once=columns_at_once)
     above, below = by_definition(calls, *model).T
-    found, [places] = above / below, model[0].T[1:]
+    found, [places, in_group] = above / below, model[0].T[1:]
+    assert np.flatnonzero(in_group).tolist() == [180, 200]
     assert np.allclose(places[170:], places[170:180].mean(), rtol=0.2)
     assert abs(found[200, 180] - 0.25) < 0.03
     found[180, 200] = 0

@@ -12,6 +12,7 @@ from collections.abc import Sequence
 from typing import ClassVar, Literal, Self
 
 import numpy as np
+from msgspec import UNSET, UnsetType
 from numpy.typing import NDArray
 
 from kinmul.analyses import storage
@@ -31,6 +32,7 @@ SCORE = np.dtype([("row", "<i4"), ("column", "<i4"), ("value", "<f4")])
 
 class PcRelate(KinshipReducer, frozen=True, tag="pc-relate"):
     components: int = 0
+    groups: int | UnsetType = UNSET  # so many of those, at the end, are groups of `steps/unfitted.py`
 
     has_diagonal: ClassVar[bool] = False
     is_pairwise = False
@@ -77,9 +79,12 @@ class PcRelate(KinshipReducer, frozen=True, tag="pc-relate"):
 
     def describe_reduction(self) -> str:
         kept = "" if self.minimum is None else f" Pairs under {self.minimum:g} were dropped."
+        count = self.components - (self.groups or 0)
+        lacked = ", or if nearly all training samples of its ancestry lacked the marker" * bool(self.groups)
         return (
-            f"Each sample's own allele frequencies were predicted from {self.components} principal "
-            "components, and a marker did not count for it if that frequency was within 0.01 of 0 or 1. "
+            f"Each sample's own allele frequencies were predicted from {count} "
+            "principal components, and a marker did not count for it if that frequency was within 0.01 of 0 "
+            f"or 1{lacked}. "
             "The product only screened the pairs, with a bound that loses none. For the others, two workers "
             "independently summed residuals and deviations that were rounded to 2^-19, and agreed bit for "
             f"bit.{kept}"

@@ -25,6 +25,7 @@ from kinmul.analyses.steps import ancestry_model
 from kinmul.analyses.steps.interface import Answer, as_codes
 from kinmul.analyses.steps.pair_counts import MOST_SAMPLES
 from kinmul.analyses.steps.pca import MOST_COMPONENTS
+from kinmul.analyses.steps.unfitted import MOST_GROUPS, Groups
 from kinmul.arithmetic.thin.dense import Vectors
 from kinmul.client import inbred, pca, requests
 from kinmul.client.cohorts.cohort import Cohort
@@ -42,7 +43,7 @@ from kinmul.data.cohorts.reading import NameList, Reading
 from kinmul.data.cohorts.source import Source
 from kinmul.data.labels import Step
 from kinmul.data.packing import MISSING, pack
-from kinmul.data.tallies import MISSED
+from kinmul.data.tallies import MISSED, WEIGHED
 from kinmul.errors import JobFailed, KinmulError, Refused
 from kinmul.protocol import models, numbers
 
@@ -142,12 +143,13 @@ def _request(
     stages = _Stages(client, stored.cohorts[0], reading, computing, monitor, all_chromosomes)
     with deleted_if_refused(stored.uploaded):
         _require_quota(client, stored.cohorts[0].shape[0], reducer, minimum)
-        model, count = stages.model(components, chosen)
+        model, count, groups = stages.model(components, chosen)
     both = requests._Stored([stored.cohorts[0], model], [*stored.uploaded, model])
     fields = {
         "reducer": reducer,
         "minimum": minimum,
         "pcs": count or None,
+        "groups": groups or None,
         "all_chromosomes": all_chromosomes,
     }
     return requests._request(client, both, reading, computing, **fields)
@@ -196,8 +198,8 @@ class _Stages:
 
     def model(
         self, components: int | GivenComponents | None, chosen: NameList | pca.Training | None
-    ) -> tuple[Cohort, int]:
-        """The stored model, and its number of components."""
+    ) -> tuple[Cohort, int, int]:
+        """The stored model, and its numbers of components and of groups."""
         scores, origin = np.empty((self.cohort.shape[0], 0), np.float32), None
         if isinstance(components, GivenComponents):
             labels, with_calls = self.cohort.labels(), partial(pca.with_calls, self.cohort)
@@ -207,7 +209,7 @@ class _Stages:
         rows = self._training(chosen, components)
         _require_samples(components or scores.shape[1], len(rows))
         if components is None:
-            fitted = self._run_steps([], reducer="ancestry", train=numbers.to_text(rows))
+            fitted = self._run_steps([], reducer="ancestry", groups=MOST_GROUPS, train=numbers.to_text(rows))
         else:
             if components:
                 found = self._components(components, rows)
@@ -215,13 +217,14 @@ class _Stages:
             self._record("pca" if components else "pcs", origin, len(scores), components=scores.shape[1])
             given = np.column_stack([np.isin(np.arange(len(scores)), rows), scores])
             with _deleted_afterwards(self._upload("components", self._in_rows(given))) as held:
-                fitted = self._run_steps([held], reducer="regression", pcs=scores.shape[1] or None)
+                fields = {"pcs": scores.shape[1] or None, "groups": MOST_GROUPS}
+                fitted = self._run_steps([held], reducer="regression", **fields)
         answer: Answer = fitted._answer
-        count = int(answer.by_sample[:, 1:].any(axis=0).sum())
+        count = int(fitted.scores.any(axis=0).sum())
         if components is None and count == fitted.shape[1]:
             self.monitor.note(f"All of the first {count} components show ancestry. --pcs N takes more.")
         trained = int(np.count_nonzero(answer.by_sample[:, 0]))
-        leverages = answer.by_sample[:, 0] * np.square(answer.by_sample[:, 1:]).sum(axis=1) / trained
+        leverages = answer.by_sample[:, 0] * np.square(fitted.scores).sum(axis=1) / trained
         if len(few := np.flatnonzero(leverages > _HIGH_LEVERAGE)):
             self.monitor.note(
                 f"Too few training samples share the ancestry of these: {self._named(few)}. The components "
@@ -229,8 +232,23 @@ class _Stages:
                 "A family that has become a component does the same. Compare those kinships with KING's."
             )
         self._record(fitted.outline.reducer, fitted.outline.job, trained, components=count)
-        parts = answer.by_marker.T[: 1 + count], self._in_rows(answer.by_sample[:, : 1 + count])
-        return self._upload("ancestry", np.vstack(parts)), count
+        members, left_out = self._groups(answer, 1 + fitted.shape[1])
+        by_sample = np.hstack([answer.by_sample[:, : 1 + count], members.T])
+        parts = answer.by_marker.T[: 1 + count], left_out, self._in_rows(by_sample)
+        return self._upload("ancestry", np.vstack(parts)), count, len(members)
+
+    def _groups(self, answer: Answer, column: int) -> tuple[Vectors, Vectors]:
+        """As terms of the model. Without missing calls the answer has no column for them."""
+        groups = Groups(
+            *(each[:, column:].sum(axis=1).astype(np.int32) for each in (answer.by_sample, answer.by_marker))
+        )
+        if len(rows := np.flatnonzero(groups.by_sample)):
+            self.monitor.note(
+                f"Up to {np.count_nonzero(groups.by_marker):,} markers do not count for these samples, since "
+                f"nearly all training samples of their ancestry lack them ({len(rows):,}): "
+                f"{self._named(rows)}."
+            )
+        return groups.as_terms()
 
     def _components(self, count: int, rows: NDArray[np.integer]) -> Any:
         """The approximate job suits any size, and fails where missing calls would distort its answer."""
@@ -270,7 +288,7 @@ class _Stages:
         """Nearly all strangers train, or an ancestry that was typed on a small array would not be fitted.
 
         A sample needs the calls to show its duplicate. `pca` weighs all samples alike, so there it must show
-        its first degree too, and its second unless it is of a small array.
+        its first degree too, and its third unless it is of a small array.
         """
         for_components, shown = components != 0, FIRST_DEGREE if components else DUPLICATE
         if chosen is None:
@@ -296,8 +314,10 @@ class _Stages:
         pairs = self._run([], self.computing, reducer="kinship", minimum=cutoff)
         poor = [each.row for each in pairs.poorly_called(max(cutoff, shown))]
         if shown == FIRST_DEGREE:
-            doubtful = [each.row for each in pairs.poorly_called(max(cutoff, SECOND_DEGREE))]
-            poor += self._of_no_array(np.intersect1d(among, np.setdiff1d(doubtful, poor)).astype(np.int64))
+            for degree in SECOND_DEGREE, THIRD_DEGREE:
+                doubtful = [each.row for each in pairs.poorly_called(max(cutoff, degree))]
+                rows = np.intersect1d(among, np.setdiff1d(doubtful, poor)).astype(np.int64)
+                poor += self._of_no_array(rows, unless_covered=degree == THIRD_DEGREE)
         called = np.setdiff1d(among, poor)
         if given and 2 * len(called) <= len(among):  # the user means these samples, however few their calls
             called = among
@@ -313,14 +333,19 @@ class _Stages:
             self._record("unrelated", cutoff, len(rows))
         return rows
 
-    def _of_no_array(self, rows: NDArray[np.int64]) -> list[int]:
-        """Those that share few markers with the others, as failed samples do. `pca` would fit that noise."""
+    def _of_no_array(self, rows: NDArray[np.int64], *, unless_covered: bool) -> list[int]:
+        """Those that share few markers with the others, as failed samples do. `pca` would fit that noise.
+
+        With `unless_covered`, one stays if it is alone, or if the others have its markers once over.
+        """
         if len(rows) < 2:
-            return list(rows.tolist())
+            return [] if unless_covered else list(rows.tolist())
         some = self.cohort._open("pairwise").take_samples(rows.tolist())
         others = np.maximum(len(rows) - 1 - some.count_codes()[:, MISSING], 0).astype(np.int64)
-        shared = (others.sum() - some.tally(others[None])[0, :, MISSED]) / (len(rows) - 1)
-        return list(rows[shared < _SHARED_ON_AN_ARRAY].tolist())
+        [tally] = some.tally(others[None])
+        shared, calls = others.sum() - tally[:, WEIGHED], some.markers - tally[:, MISSED]
+        few = shared < _SHARED_ON_AN_ARRAY * (len(rows) - 1)
+        return list(rows[few & (shared < calls) if unless_covered else few].tolist())
 
     @property
     def _of_steps(self) -> Computing:

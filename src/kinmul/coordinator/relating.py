@@ -1,5 +1,7 @@
 """From a submission to the part of PC-Relate that it asks for, or to the reason why not."""
 
+from msgspec import UNSET
+
 from kinmul.analyses.pc_relate import PcRelate, PcRelateMatrix
 from kinmul.analyses.steps import ancestry, ancestry_model
 from kinmul.analyses.steps.ancestry import Ancestry, Regression
@@ -30,13 +32,15 @@ def reducer_for(asked: models.Submission, a: CohortFacts, b: CohortFacts) -> PcR
             f"cohort {a.id} has {a.samples:,} samples and {a.markers:,} markers, and PC-Relate takes "
             f"{MOST_TERMS:,} of either; prune the markers, or keep fewer samples",
         )
+    groups = asked.groups or 0
     if asked.reducer == "ancestry":
         return Ancestry(
             training=Pca.of(1, training_of(asked, a), 1).training,
             version=ancestry.VERSION,
+            groups=groups,
             columns_at_once=ancestry.columns_at_once(ancestry.CANDIDATES, a.markers),
         )
-    components = asked.pcs or 0
+    components = (asked.pcs or 0) + groups * (asked.reducer != "regression")
     rows = ancestry_model.rows_for(a.samples, a.markers, components)
     rows += (asked.reducer != "regression") * (1 + components)
     if a.id == b.id or b.samples != DIGITS * rows:
@@ -47,9 +51,11 @@ def reducer_for(asked: models.Submission, a: CohortFacts, b: CohortFacts) -> PcR
         )
     if asked.reducer == "regression":
         return Regression(
-            components=components, columns_at_once=ancestry.columns_at_once(components, a.markers)
+            components=components,
+            groups=groups,
+            columns_at_once=ancestry.columns_at_once(components, a.markers),
         )
     if asked.reducer == "pc-relate-grm" and asked.minimum is None:
         raise Refused("bad-input", "PC-Relate's matrix is sparse; give its cutoff as minimum")
     kind = PcRelate if asked.reducer == "pc-relate" else PcRelateMatrix
-    return kind(asked.minimum, within=True, components=components)
+    return kind(asked.minimum, within=True, components=components, groups=groups or UNSET)

@@ -18,7 +18,7 @@ OF_PRODUCTS = {"minimum", "method", "p", "q", "split_both", "basis", "prime_bits
 def analysis_for(asked: models.Submission, a: CohortFacts, b: CohortFacts) -> pca.Pca | pca.Projection | None:
     """None if it asks for a single product."""
     foreign = {"pca": OF_PRODUCTS, "projection": OF_PRODUCTS | _OF_PCA}.get(asked.reducer, _OF_PCA)
-    refuse_fields(asked, foreign)
+    refuse_fields(asked, foreign | {"groups"})
     if asked.reducer not in OF_SEVERAL_STEPS:
         return None
     return _pca(asked, a, b) if asked.reducer == "pca" else _projection(asked, b)

@@ -71,6 +71,7 @@ from pydantic import AfterValidator, BaseModel, ConfigDict, Field, WithJsonSchem
 from kinmul.analyses.grm import Method
 from kinmul.analyses.interface import Kind
 from kinmul.analyses.steps.pca import MOST_COMPONENTS
+from kinmul.analyses.steps.unfitted import MOST_GROUPS
 from kinmul.errors import Reason
 
 DIGEST_HEADER = "Kinmul-Digest"  # of an uploaded chunk, so that a gateway can refuse a damaged one
@@ -435,6 +436,9 @@ class Submission(RequestBody):
     # and not with their square. It is off since weak components may differ wholly from plink2's exact ones.
     # Turn it on if only those with structure matter. See journal/pca-of-the-whole-matrix.md.
     approx: bool = Field(default=False, description="For PCA: take a pair's markers from its call rates.")
+    groups: int | None = Field(
+        default=None, ge=1, le=MOST_GROUPS, description="For PC-Relate: of samples that leave markers out."
+    )
     new_from: list[Index] | None = Field(
         default=None,
         min_length=1,

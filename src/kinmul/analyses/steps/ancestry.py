@@ -5,7 +5,8 @@ mean square of 1. That changes no prediction, and makes each slope a mean. A mis
 marker's mean, unless so many are missing that `called_fit.py` takes over.
 
 In the answer a sample has 1 if it trained and else 0, and then its components. A marker has its mean count,
-and then its slopes. Columns beyond the components that were kept are zero.
+and then its slopes. Columns beyond the components that were kept are zero. A plan with `groups` has
+one more column, with the bits of `unfitted.Groups`.
 """
 
 import math
@@ -18,7 +19,7 @@ from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from kinmul.analyses.steps import called_fit, placing, standardised
+from kinmul.analyses.steps import arrays, called_fit, placing, standardised, unfitted
 from kinmul.analyses.steps.ancestry_model import LARGEST
 from kinmul.analyses.steps.interface import Analysis, Answer, Genotypes, NoAnswer, Steps
 from kinmul.analyses.steps.standardised import ABOVE_NOISE, Standardised
@@ -52,6 +53,8 @@ class Regression(Analysis, frozen=True, tag="regression"):
     columns_at_once: int | UnsetType = UNSET  # in a step, if not all. It saves memory, and changes no bit
     # Whether it may use `called_fit.py`. New plans say so if calls are missing, and earlier ones do not.
     predicts_missing: bool | UnsetType = UNSET
+    # The most groups that `unfitted.py` may make. Earlier plans name none, and search without `arrays.py`.
+    groups: int | UnsetType = UNSET
 
     takes_numbers = True
     needs_autosomes = True
@@ -59,7 +62,7 @@ class Regression(Analysis, frozen=True, tag="regression"):
     quantity = "Regressions of the genotypes on principal components"
 
     def as_planned(self, *, has_missing: bool) -> Self:
-        return replace(self, predicts_missing=True) if has_missing else self
+        return replace(self, predicts_missing=True) if has_missing else replace(self, groups=UNSET)
 
     @property
     def protocol(self) -> int:
@@ -67,14 +70,15 @@ class Regression(Analysis, frozen=True, tag="regression"):
 
     @property
     def answer_columns(self) -> int:
-        return 1 + self.components
+        return 1 + self.components + bool(self.groups)
 
     def planes(self, over: Over, *, has_missing: bool) -> tuple[Plane, ...]:
-        return standardised.planes_of(has_missing) if over == "samples" else ()
+        for_groups = has_missing and self.groups is not UNSET
+        return standardised.planes_of(has_missing) if over == "samples" or for_groups else ()
 
     def steps(self, genotypes: Genotypes, numbers: Vectors | None) -> Steps[Answer]:
         assert numbers is not None
-        given = numbers.ravel()[: genotypes.samples * self.answer_columns].reshape(genotypes.samples, -1).T
+        given = numbers.ravel()[: genotypes.samples * (1 + self.components)].reshape(genotypes.samples, -1).T
         if not ((np.abs(given) < 1e15).all() and np.isin(given[0], (0, 1)).all() and given[0].any()):
             raise NoAnswer("its second cohort does not hold components; use `--method pc-relate --pcs FILE`")
         frequencies = yield from standardised.frequencies(genotypes, trains := given[0] > 0)
@@ -84,7 +88,9 @@ class Regression(Analysis, frozen=True, tag="regression"):
         return 2 * self._batches, self._width
 
     def working_bytes(self, samples: int, markers: int) -> int:
-        by_marker = max(40 * min(1 + self._width, self.answer_columns), 80 + 8 * self.answer_columns)
+        # The groups' 50 bytes for a marker fit in the 80 that the standardised genotypes take at other times.
+        terms = 1 + self.components
+        by_marker = max(40 * min(1 + self._width, terms), 80 + 8 * terms)
         return 40 * self.answer_columns * samples + by_marker * markers
 
     def bytes_for_missing_calls(self, samples: int, markers: int) -> int:
@@ -141,6 +147,12 @@ class Regression(Analysis, frozen=True, tag="regression"):
         by_sample[1 : 1 + len(scores)] = scores
         if self.predicts_missing and genotypes.has_missing:
             design = by_sample[: 1 + len(scores)] * trains
+            if self.groups is not UNSET:
+                found = yield from unfitted.find(
+                    genotypes, by_sample[: len(design)], self._width, self.groups
+                )
+                if self.groups:
+                    by_sample[-1], by_marker[-1] = found
             if (yield from called_fit.is_needed(design, genotypes.markers, self._width)):
                 yield from called_fit.fit(design, self._width, by_marker[: len(design)])
                 return Answer(by_sample.T[:0], by_sample.T, by_marker.T)
@@ -192,11 +204,13 @@ class Ancestry(Regression, frozen=True, tag="ancestry"):
             if self.version
             else "Those that were half one sample were left out, as were any beyond one for 15"
         )
+        shared = "If the samples' arrays differed, the markers that they shared were used. "
         return (
             f"Of the first {self.components} components at markers with a minor allele frequency from "
             f"{LEAST_FREQUENCY:g}, those were used whose eigenvalues exceeded the Marchenko-Pastur limit "
             f"{ABOVE_NOISE:g} times, and which could change a kinship by {LEAST_EFFECT:g}. "
-            f"{left_out} training samples. {super().describe_reduction()}"
+            f"{left_out} training samples. {shared * (self.groups is not UNSET)}"
+            f"{super().describe_reduction()}"
         )
 
     def _outstanding(
@@ -208,7 +222,14 @@ class Ancestry(Regression, frozen=True, tag="ancestry"):
         if not (most and common.any()):
             return np.empty((0, genotypes.samples), np.float32)
         z = Standardised(genotypes, np.where(common, frequencies, 0))
+        if allows_for_arrays := self.groups is not UNSET and genotypes.has_missing:
+            rates = (yield from unfitted.over_calls(common)) / common.sum()
         vectors, sums = yield from self._search(genotypes, z, trains, rates, most)
+        shared = (yield from arrays.shared_markers(vectors, trains, common)) if allows_for_arrays else None
+        if shared is not None:
+            z, common = Standardised(genotypes, np.where(shared, frequencies, 0)), shared
+            rates = (yield from unfitted.over_calls(shared)) / shared.sum()
+            vectors, sums = yield from self._search(genotypes, z, trains, rates, most, vectors)
         if self.version == VERSION and genotypes.has_missing:
             design = np.vstack([trains, vectors])
             if (yield from called_fit.is_needed(design, genotypes.markers, self._width)):
@@ -219,9 +240,18 @@ class Ancestry(Regression, frozen=True, tag="ancestry"):
         return np.asarray(sums / np.where(rates > 0, rates, 1), np.float32)
 
     def _search(
-        self, genotypes: Genotypes, z: Standardised, trains: NDArray[np.bool_], rates: Matrix, most: int
+        self,
+        genotypes: Genotypes,
+        z: Standardised,
+        trains: NDArray[np.bool_],
+        rates: Matrix,
+        most: int,
+        earlier: Vectors | None = None,
     ) -> Steps[tuple[Vectors, Matrix]]:
-        """The components that stand out among the training samples, and everybody's sums along them."""
+        """The components that stand out among the training samples, and everybody's sums along them.
+
+        `earlier` ones have stood out at other markers, and are kept if these confirm them.
+        """
         count, markers = int(trains.sum()), int(np.count_nonzero(z.frequencies))
         scales, called = np.ones(genotypes.samples, np.float32), float(markers)
         if self.version:
@@ -245,8 +275,22 @@ class Ancestry(Regression, frozen=True, tag="ancestry"):
         of_one_sample = (largest >= MOST_OF_ONE) & (not self.version)
         stands_out, matters = values > ABOVE_NOISE * noise, values * largest / 2 >= LEAST_EFFECT
         kept = np.flatnonzero(stands_out & matters & ~of_one_sample)[:most]
-        sums = dense.combine(mixtures, rows)[kept] / scales
-        return dense.combine(mixtures, block)[kept] * scales, sums.astype(float)
+        vectors, sums = (dense.combine(mixtures, each)[kept] for each in (block, rows))
+        if earlier is not None and len(others := _beyond(vectors, earlier, trains)):
+            more, their_sums = yield from self._confirmed(related, others)
+            most = min(most, self.components)
+            vectors, sums = np.vstack([vectors, more])[:most], np.vstack([sums, their_sums])[:most]
+        return vectors * scales, (sums / scales).astype(float)
+
+    def _confirmed(
+        self, related: Callable[[Vectors], Steps[Matrix]], block: Vectors
+    ) -> Steps[tuple[Vectors, Vectors]]:
+        """Its mixtures that stand out, and their images. Chance gives such a block eigenvalues of 1."""
+        rows = (yield from self._in_batches(related, block)).astype(np.float32)
+        projected = dense.inner(block, rows)
+        values, mixtures = dense.eigen((projected + projected.T) / 2)
+        kept = values > ABOVE_NOISE
+        return dense.combine(mixtures, block)[kept], dense.combine(mixtures, rows)[kept]
 
 
 def columns_at_once(components: int, markers: int) -> int | UnsetType:
@@ -272,6 +316,15 @@ def _without_private_ancestry(
         matrix -= private * np.outer(own / leverages[sample], own / leverages[sample])
     values, turns = dense.eigen(matrix)
     return values, dense.total(turns.T[:, :, None] * mixtures[:, None])
+
+
+def _beyond(vectors: Vectors, others: Vectors, trains: NDArray[np.bool_]) -> Vectors:
+    """The others' mixtures that lie mostly outside the orthonormal vectors, made orthogonal to them."""
+    if len(others := _orthonormal(others, trains)) and len(vectors):
+        inside = dense.inner(others, vectors).astype(np.float32)
+        shares, mixtures = dense.eigen(dense.inner(inside, inside))
+        others = dense.combine(mixtures, others)[shares < 0.5]
+    return _orthonormal(np.vstack([vectors, others]), trains)[len(vectors) :]
 
 
 def _chance_variances(genotypes: Genotypes, z: Standardised, rates: Matrix) -> Steps[Matrix]:

@@ -45,9 +45,13 @@ def is_needed(design: Vectors, markers: int, width: int) -> Steps[bool]:
 def fit(design: Vectors, width: int, coefficients: Vectors) -> Steps[None]:
     """Fills in (terms, markers) coefficients. Their bits do not depend on `width` or on the spans."""
     terms, markers = coefficients.shape
-    span = _span(terms - 1, markers)
-    for first in range(0, markers, span):
-        yield from _fit_span(design, width, slice(first, first + span), coefficients[:, first : first + span])
+    for span in spans(terms - 1, markers):
+        yield from _fit_span(design, width, span, coefficients[:, span])
+
+
+def spans(components: int, markers: int) -> list[slice]:
+    step = _span(components, markers)
+    return [slice(first, first + step) for first in range(0, markers, step)]
 
 
 def working_bytes(components: int, markers: int) -> int:
@@ -65,16 +69,35 @@ def _span(components: int, markers: int) -> int:
     return min(markers, ((1 << 23) + 8 * markers) // _numbers_each(components))
 
 
-def _fit_span(design: Vectors, width: int, span: slice, coefficients: Vectors) -> Steps[None]:
-    count, size = float(dense.total(design[0].astype(float))), min(len(design), 1 + PREDICTORS)
-    ridges = [RIDGE * dense.total(np.square(np.square(row, dtype=float))) / count for row in design[1:size]]
-    triangle, predictors = [], []
-    for term in range(size):
+def ridges_of(design: Vectors, carriers: int) -> list[Matrix]:
+    """For each component, what so many of the samples that carry it weigh."""
+    count = float(dense.total(design[0].astype(float)))
+    return [carriers * dense.total(np.square(np.square(row, dtype=float))) / count for row in design[1:]]
+
+
+def eliminated(
+    design: Vectors, ridges: list[Matrix], width: int, span: slice
+) -> Steps[tuple[list[list[Matrix]], list[Matrix]]]:
+    """Each marker's equations among its called samples: a triangle that `solve` takes, and a right side."""
+    triangle, right = [], []
+    for term in range(len(design)):
         copies, products = yield from _equation(design[term], design[: term + 1], width, span)
-        predictors.append(copies)
+        right.append(copies)
         triangle.append(products)
         products[term] = products[term] + ridges[term - 1] if term else np.maximum(products[0], 1)
-    _solve(triangle, predictors)
+    for pivot in range(len(design)):  # Gaussian elimination, of a symmetric and positive definite system
+        for row in range(pivot + 1, len(design)):
+            factor = triangle[row][pivot] / triangle[pivot][pivot]
+            for column in range(pivot + 1, row + 1):
+                triangle[row][column] -= factor * triangle[column][pivot]
+    return triangle, right
+
+
+def _fit_span(design: Vectors, width: int, span: slice, coefficients: Vectors) -> Steps[None]:
+    count, size = float(dense.total(design[0].astype(float))), min(len(design), 1 + PREDICTORS)
+    ridges = ridges_of(design[:size], RIDGE)
+    triangle, predictors = yield from eliminated(design[:size], ridges, width, span)
+    solve(triangle, predictors)
     # Least squares over the calls and the predictions. For a predictor, that comes down to a factor.
     for term, (predictor, ridge) in enumerate(zip(predictors, [0.0, *map(float, ridges)], strict=True)):
         coefficients[term] = predictor * (1 + ridge / count) + 0.0
@@ -109,14 +132,11 @@ def _sums(columns: Matrix, span: slice) -> Steps[Matrix]:
     return found
 
 
-def _solve(triangle: list[list[Matrix]], right: list[Matrix]) -> None:
-    """Gaussian elimination of one symmetric, positive definite system for each marker, in place."""
+def solve(triangle: list[list[Matrix]], right: list[Matrix]) -> None:
+    """Turns a right side into each marker's solution. The triangle is from `eliminated`."""
     for pivot in range(len(right)):
         for row in range(pivot + 1, len(right)):
-            factor = triangle[row][pivot] / triangle[pivot][pivot]
-            right[row] -= factor * right[pivot]
-            for column in range(pivot + 1, row + 1):
-                triangle[row][column] -= factor * triangle[column][pivot]
+            right[row] -= triangle[row][pivot] / triangle[pivot][pivot] * right[pivot]
     for pivot in reversed(range(len(right))):
         for row in range(pivot + 1, len(right)):
             right[pivot] -= triangle[row][pivot] * right[row]

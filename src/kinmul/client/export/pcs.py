@@ -1,11 +1,11 @@
 """The components that PC-Relate is given, and the .pcs file that records those which it has used."""
 
 import re
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import chain
 from pathlib import Path
-from typing import Self, cast
+from typing import Any, Self
 
 import numpy as np
 
@@ -75,7 +75,7 @@ class GivenComponents:
         if "IID" not in headings:
             headings, rows = ["FID", "IID", *["PC1"] * (len(headings) - 2)], chain([first], rows)  # type: ignore[assignment]
         wanted = _components(headings)
-        if not wanted and headings != ["FID", "IID", "TRAINED"]:  # a result that needed none
+        if not wanted and headings[:3] != ["FID", "IID", "TRAINED"]:  # a result that needed none
             raise Refused("bad-input", f"{path} has no components; {_EXPECTED}, with tabs or spaces between")
         ids, scores = {name: list[str]() for name in ("IID", "FID") if name in headings}, list[float]()
         places = [(headings.index(name), column) for name, column in ids.items()]
@@ -153,10 +153,16 @@ def has_model(result: Described) -> bool:
     return result.outline.reducer.startswith("pc-relate")
 
 
+def terms_of(provenance: Mapping[str, Any]) -> tuple[int, int]:
+    """The numbers of a result's components, and of its groups of samples that leave markers out."""
+    groups = (reducer := provenance["plan"]["reducer"]).get("groups", 0)
+    return reducer["components"] - groups, groups
+
+
 def used_by(result: StoredResult) -> Vectors:
-    """For each sample, 1 if it trained and else 0, and then its components."""
+    """For each sample, 1 if it trained and else 0, its components, and 1 for each group that it is in."""
     records = PAIRS_OF.get(result.outline.reducer, RELATIONSHIP)
-    columns = 1 + cast(dict[str, int], result.provenance["plan"]["reducer"])["components"]
+    columns = 1 + sum(terms_of(result.provenance))
     table = np.empty((result.shape[0], columns), np.float32)
     for *_, scores in result._each_part(records, CALLS, SCORE):
         table[scores["row"], scores["column"]] = scores["value"]
@@ -166,7 +172,8 @@ def used_by(result: StoredResult) -> Vectors:
 def write(result: StoredResult, path: Path) -> None:
     table, ids = used_by(result), result.identities()[0]
     names = Names(list(map("\t".join, zip(ids.get("FID1") or ["0"] * len(table), ids["IID1"], strict=True))))
-    headings = ["#FID", "IID", "TRAINED", *(f"PC{number}" for number in range(1, table.shape[1]))]
+    counts = zip(("PC", "GROUP"), terms_of(result.provenance), strict=True)
+    headings = ["#FID", "IID", "TRAINED", *(f"{stem}{n + 1}" for stem, count in counts for n in range(count))]
     parts = lines.of_records(
         [np.arange(len(table))], lambda at: [Column(at, names), Column(table[at], digits=9)]
     )

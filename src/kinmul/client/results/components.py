@@ -52,7 +52,7 @@ class Scores(StoredResult):
     @property
     def scores(self) -> Floats:
         """Samples by components, in the cohort's order. A sample without any call has NaN."""
-        return self._answer.by_sample[:, 1:]
+        return self._answer.by_sample[:, 1 : 1 + self.shape[1]]
 
     def to_pandas(self) -> "pandas.DataFrame":
         """The columns of an .eigenvec file. It needs pandas."""
@@ -78,8 +78,12 @@ class Scores(StoredResult):
 
     @cached_property
     def _answer(self) -> Answer:
+        width = (
+            1 + self.shape[1] + bool(cast(dict[str, int], self.provenance["plan"]["reducer"]).get("groups"))
+        )
+
         def rows(_: int, data: bytes) -> Floats:
-            return np.frombuffer(expand(data), "<f4").reshape(-1, 1 + self.shape[1])
+            return np.frombuffer(expand(data), "<f4").reshape(-1, width)
 
         tiles = list(self.each_tile(range(self.outline.grid[0]), rows))
         return Answer.of_tiles(tiles, self._summary_rows, self.shape[0], self.outline.chunk_shape[0])

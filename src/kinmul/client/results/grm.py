@@ -257,7 +257,7 @@ def statement(result: StoredResult) -> str:
         f"{result.shape[0]:,} samples"
     )
     if method == "pc-relate":
-        count = cast(dict[str, int], result.provenance["plan"]["reducer"])["components"]
+        count, _ = pcs.terms_of(result.provenance)
         return (
             f"This is twice the PC-Relate kinship over {_markers(result):,} markers, with {count} components."
         )

@@ -10,6 +10,7 @@ from typing import Any
 
 import numpy as np
 
+from kinmul.client.export import pcs
 from kinmul.client.transport.transfer import in_parallel
 from kinmul.client.verify import recheck_pc_relate
 from kinmul.client.verify.recheck_pc_relate import Floats, Packed
@@ -21,13 +22,21 @@ _SUMS = 1 << 22  # of a thread at a time, where each marker needs a matrix of th
 
 
 class Model:
-    def __init__(self, source: Source, path: Path, provenance: dict[str, Any]) -> None:
+    def __init__(
+        self,
+        source: Source,
+        path: Path,
+        provenance: dict[str, Any],
+        left_out: Callable[[Path, Source, Floats, Floats], Floats],
+    ) -> None:
+        """`left_out` is that of `model_choices.py`."""
         self._path, self._bounds = path, [0.0]
         self._source, self._designs = source, read(path, source)
         _require_as_recorded(path, self._designs, provenance)
-        trained = self._designs[:, :1].copy()
+        terms, trained = 1 + pcs.terms_of(provenance)[0], self._designs[:, :1].copy()
+        of_groups = left_out(path, source, *np.split(self._designs.T, [terms]))
         self._designs[:, 0] = 1
-        self._coefficients = fit(source, self._designs * trained)
+        self._coefficients = np.vstack([fit(source, self._designs[:, :terms] * trained), of_groups])
 
     def restrict(self, rows: Numbers) -> Source:
         """From now on it has only these samples, which it returns."""

@@ -102,7 +102,9 @@ def compare(
         return float(np.nan_to_num(np.abs(saved.entries - 2 * kinships))[saved.listed].max(initial=0))
 
     if notes and method_in(notes) == "pc-relate":
-        model = ancestry.Model(source, used := _beside(path, ".pcs"), notes["provenance"])
+        model = ancestry.Model(
+            source, used := _beside(path, ".pcs"), notes["provenance"], model_choices.left_out
+        )
         model.restrict(chosen)
         worst = max(in_parallel(partial(check_adjusted, model), blocks, progress))
         trusted = model_choices.compare(used, source, notes["provenance"], sampled=bool(sample.taken))

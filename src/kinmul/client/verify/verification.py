@@ -3,6 +3,7 @@
 import json
 import os
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import partial
 from itertools import product
@@ -38,7 +39,13 @@ from kinmul.client.verify.pair_verification import (
 )
 from kinmul.client.verify.sampling import Sample, Sampled, only
 from kinmul.data import chunks
-from kinmul.data.cohorts.batches import left_to_filter, lists_of_batches, read_grown
+from kinmul.data.cohorts.batches import (
+    filters_apart,
+    left_to_filter,
+    lists_of_batches,
+    only_filters,
+    read_grown,
+)
 from kinmul.data.cohorts.name_lists import read_lists
 from kinmul.data.cohorts.reading import Missing, Reading, ReadingOptions, with_options
 from kinmul.data.cohorts.source import Source
@@ -128,10 +135,11 @@ def verify(
     part = Sample(sample)
     if isinstance(batches, str | os.PathLike) or hasattr(batches, "shape"):
         raise Refused("bad-input", "batches is a list, with a path or an array for each batch")
+    given = reading = read_lists(reading)
     if batches:
-        steps = _steps_of_a(Path(path))
+        steps = _recorded_steps(Path(path))[0]
         only_batches = lists_of_batches(steps) if b is None else set()  # or they may be B's
-        a = read_grown(a, batches, reading := read_lists(reading), steps, only_batches)
+        a = read_grown(a, batches, reading, steps, only_batches)
         reading = left_to_filter(reading, steps, only_batches)
     if unrelated and (b is not None or listed_in(Path(path)) != "kinship"):
         raise Refused("bad-input", "--unrelated goes with a .kin0 file of the pairs within one cohort")
@@ -147,19 +155,45 @@ def verify(
             raise Refused("bad-input", "a relationship matrix is of one cohort with itself; leave out B")
         source, _ = _own_files(a, None, replace(reading, autosomes_if_known=not all_chromosomes))
         return _verify_matrix(Path(path), source, min, part, progress)
-    if (listed := listed_in(Path(path))) == "entries":
-        return _verify_list(Path(path), *_own_files(a, b, reading), min, part, progress, verify_entries)
-    if listed == "kinship":
-        sides = _own_files(a, b, replace(reading, autosomes_if_known=not all_chromosomes))
-        return _verify_list(Path(path), *sides, min, part, progress, verify_pairs, unrelated)
-    saved = _open(Path(path))
-    if sample:
-        return _verify_some(Path(path), saved, *_own_files(a, b, reading), part, progress)
-    return _verify(Path(path), saved, *_own_files(a, b, reading), progress)
+    listed = listed_in(Path(path))
+
+    def compare(a: Genotypes, b: Genotypes | None, reading: Reading) -> Verified:
+        if listed == "entries":
+            return _verify_list(Path(path), *_own_files(a, b, reading), min, part, progress, verify_entries)
+        if listed == "kinship":
+            sides = _own_files(a, b, replace(reading, autosomes_if_known=not all_chromosomes))
+            return _verify_list(Path(path), *sides, min, part, progress, verify_pairs, unrelated)
+        saved = _open(Path(path))
+        if sample:
+            return _verify_some(Path(path), saved, *_own_files(a, b, reading), part, progress)
+        return _verify(Path(path), saved, *_own_files(a, b, reading), progress)
+
+    try:
+        return compare(a, b, reading)
+    except Refused:
+        # The steps cannot decide it beforehand: a lookup records its filters only for one of its cohorts.
+        with suppress(Refused):
+            if b is not None and (apart := _filtered_apart(Path(path), a, b, given)):
+                return compare(*apart)
+        raise
 
 
-def _steps_of_a(path: Path) -> list[Step]:
-    """How the result's provenance says that its first cohort was made. Empty if it has none."""
+def _filtered_apart(
+    path: Path, a: Genotypes, b: Genotypes, reading: Reading
+) -> tuple[Source, Source, Reading] | None:
+    """Both inputs with the filters that each has had by itself, and what is left. None if neither had any."""
+    own, together = filters_apart(_recorded_steps(path))
+    if not any(own):
+        return None
+    one, other = (
+        _own_files(side, None, replace(only_filters(reading, filters), align=False))[0]
+        for side, filters in zip((a, b), own, strict=True)
+    )
+    return one, other, only_filters(reading, together)
+
+
+def _recorded_steps(path: Path) -> list[list[Step]]:
+    """How the result's provenance says that each of its two cohorts was made. Empty if it has none."""
     try:
         if path.is_dir():
             notes = _open(path).attributes
@@ -167,7 +201,8 @@ def _steps_of_a(path: Path) -> list[Step]:
             notes = grm_verification.notes_of(path)
         else:
             notes = json.loads(sidecar(path).read_text()) if sidecar(path).exists() else {}
-        return [Step(**each) for each in notes["provenance"]["inputs"][0]["steps"]] if notes else []
+        sides = notes["provenance"]["inputs"] if notes else [{"steps": []}] * 2
+        return [[Step(**each) for each in side["steps"]] for side in sides]
     except (ValueError, LookupError, TypeError) as error:
         raise Corrupt(f"the provenance of {path} is damaged ({error!r})") from None
 
@@ -211,7 +246,7 @@ def _verify_list(
         limits.insert(0, facts.new_pairs(new_from, shape, within=a is b))
     caveats: tuple[str, ...] = ()
     if compared and "model" in provenance:
-        model = ancestry.Model(a, pcs.beside(path), provenance)
+        model = ancestry.Model(a, pcs.beside(path), provenance, model_choices.left_out)
         pairs, tolerance = verify_adjusted(path, a, model, minimum, sample, progress)
         trusted = model_choices.compare(pcs.beside(path), a, provenance, sampled=bool(sample.taken))
         caveats = *trusted, model.caveat()

@@ -11,7 +11,8 @@ const CELL = 1.5; // of the plot. One sample is drawn in each, so a million show
 
 export async function readComponents(manifest, options) {
   const [[samples], [height]] = [manifest.shape, manifest.chunk_shape];
-  const [width, summary] = [1 + manifest.provenance.plan.reducer.components, manifest.reducer === "pca" ? 2 : 0];
+  const { components, groups } = manifest.provenance.plan.reducer;
+  const [width, summary] = [1 + components + (groups ? 1 : 0), manifest.reducer === "pca" ? 2 : 0];
   const found = { samples, width, rows: new Float32Array(samples * width), byMarker: [] };
   const use = (tile, words) => {
     const [numbers, own] = [new Float32Array(words.slice().buffer), Math.min(height, samples - tile * height)];
@@ -72,14 +73,14 @@ function plot(manifest, found, across, up) {
 }
 
 function figure(manifest, found) {
-  const { samples, width, residuals } = found;
+  const [{ samples, width, residuals }, length] = [found, manifest.provenance.plan.reducer.components];
   const picture = html("div", { class: "components" });
   const draw = () => picture.replaceChildren(plot(manifest, found, Number(across.value), Number(up.value)));
   const choice = (label, first) => {
     const option = (_, nth) => html("option", { value: nth + 1, selected: nth + 1 === first ? "" : null }, `PC${nth + 1}`);
-    return html("select", { "aria-label": label, onchange: draw }, Array.from({ length: width - 1 }, option));
+    return html("select", { "aria-label": label, onchange: draw }, Array.from({ length }, option));
   };
-  const [across, up] = [choice("Across", 1), choice("Up", Math.min(2, width - 1))];
+  const [across, up] = [choice("Across", 1), choice("Up", Math.min(2, length))];
   draw();
   const { trained, projected, uncalled } = Object.groupBy(Array(samples).keys(), (sample) => kindOf(manifest, found, sample));
   const kinds = Object.entries({ trained: trained?.length, projected: projected?.length }).filter(([, many]) => many);

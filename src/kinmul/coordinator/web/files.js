@@ -108,11 +108,11 @@ async function kin0Notes(manifest, options) {
 
 // Which matrix this is, in the words of `statement` in client/results/grm.py.
 function statement(manifest) {
-  const [{ method, components }, markers] = [manifest.provenance.plan.reducer, markersOf(manifest)];
+  const [{ method, components, groups = 0 }, markers] = [manifest.provenance.plan.reducer, markersOf(manifest)];
   const over = `over ${count(markers)} markers, with the allele frequencies of its own ${count(manifest.shape[0])} samples`;
   const rest = markers < manifest.markers ? ` Left out, since they do not have two alleles: ${count(manifest.markers - markers)} markers.` : "";
   return {
-    "pc-relate": `This is twice the PC-Relate kinship over ${count(markers)} markers, with ${components} components.`,
+    "pc-relate": `This is twice the PC-Relate kinship over ${count(markers)} markers, with ${components - groups} components.`,
     gcta: `This is the standardised matrix that GCTA gives by default, ${over}.${rest}`,
     plink2: `This is the standardised matrix that plink2 gives by default, ${over}. Markers with one allele count among those, which GCTA would leave out.`,
     vanraden:

@@ -21,7 +21,11 @@ function printed(value, digits = 9) {
 }
 
 const line = (texts, numbers = []) => `${[...texts, ...Array.from(numbers, (value) => printed(value))].join("\t")}\n`;
-const numbered = (manifest) => Array.from({ length: manifest.provenance.plan.reducer.components }, (_, nth) => `PC${nth + 1}`);
+const series = (stem, length) => Array.from({ length }, (_, nth) => `${stem}${nth + 1}`);
+function numbered(manifest) {
+  const { components, groups = 0 } = manifest.provenance.plan.reducer;
+  return [...series("PC", components - groups), ...series("GROUP", groups)];
+}
 const rowsOf = (numbers, width) => Array.from({ length: numbers.length / width }, (_, at) => numbers.subarray(at * width, (at + 1) * width));
 
 // `kind` is that of the job's own records, which come first in its tiles.

@@ -133,6 +133,23 @@ def left_to_filter(reading: Reading, recorded: Sequence[Step], only_batches: Col
     return _without(reading, earlier - of_whole | set(only_batches))
 
 
+def filters_apart(sides: Sequence[Sequence[Step]]) -> tuple[list[set[str]], set[str]]:
+    """By two cohorts' steps: the filters that each has had by itself, and those that they had together."""
+
+    def since(steps: Sequence[Step], *ends: str) -> set[str]:
+        return _DROPS.keys() & {
+            step.step for step in takewhile(lambda s: s.step not in ends, reversed(steps))
+        }
+
+    together = set.intersection(*(since(steps, APPEND, "stored") for steps in sides))
+    return [since(steps, APPEND) - together for steps in sides], together
+
+
+def only_filters(reading: Reading, options: Collection[str]) -> Reading:
+    """Without its other filters of samples and calls."""
+    return _without(reading, _DROPS.keys() - options)
+
+
 def lists_of_batches(steps: Sequence[Step]) -> set[str]:
     """The choices of markers that a grown cohort has never had, so that only its batches can have."""
     names = {step.step for step in steps}
