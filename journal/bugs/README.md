@@ -7,8 +7,8 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
-| N1345 | [PC-Relate distorts the kinships of people who have markers that nearly all of their ancestry's training samples lack](N1345-markers-that-an-ancestry-lacks.md) | simulation |
 | N1603 | [`--align` refuses PLINK 1's file of a typed family if all its markers are very common](N1603-plink-1s-family-at-very-common-markers.md) | a testing model |
+| N1621 | [PC-Relate can distort the kinships of a few better typed people if a cohort's arrays share under 1,600 common markers](N1621-arrays-that-share-few-markers.md) | simulation |
 | N1081 | [A block of a large table that goes blank under the running ledger is noticed only after some minutes](N1081-a-block-goes-blank-under-the-running-ledger.md) | a testing model |
 | N1662 | [An old ledger can answer if a witness went back with it and two others are away](N1662-a-witness-goes-back-with-the-ledger.md) | a testing model |
 | N1663 | [A read's audit entry can be lost unnoticed if the store and most witnesses were away](N1663-a-read-without-any-witness.md) | a reviewing model |
@@ -28,6 +28,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
+| N1345 | [PC-Relate distorts the kinships of people who have markers that nearly all of their ancestry's training samples lack](N1345-markers-that-an-ancestry-lacks.md) | simulation |
 | N1502 | [`doctor` does not name a result that is damaged and cannot be computed again](N1502-the-doctor-misses-lost-results.md) | a testing model |
 | N1311 | [Without `--absent ref`, a person who was cut out of a small joint VCF can get too low kinships under `--align`](N1311-a-person-cut-out-of-a-larger-file.md) | a testing model |
 | N1312 | [An earlier client keeps those wrong answers that the service cannot see, until it is upgraded](N1312-an-old-client-keeps-some-wrong-answers.md) | a testing model |
@@ -598,3 +599,6 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1661 | [A request from before a restore undoes changes that were made after it](N1661-a-late-request-outlives-a-restore.md) | a reviewing model |
 | N1665 | [A reader's second entry in the audit log is not witnessed](N1665-a-second-minutes-read-is-not-witnessed.md) | a testing model |
 | N1666 | [A backup exits with 0 though it has neither a result nor its cohort](N1666-a-backup-omits-a-result-and-exits-0.md) | a testing model |
+| N1620 | [PC-Relate finds 16 components in noise if most samples lack the rare markers](N1620-an-array-without-rare-markers-makes-components.md) | simulation |
+| N1622 | [With `--pcs N`, an ancestry on a small array does not train, and failed samples of a large cohort do](N1622-pcs-n-drops-a-small-array-again.md) | a testing model |
+| N1623 | [`verify` refuses a right table of two cohorts if one of them was filtered by itself](N1623-verify-filters-both-cohorts.md) | a reviewing model |
