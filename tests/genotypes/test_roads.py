@@ -184,6 +184,17 @@ def test_a_small_or_filtered_merged_file_that_was_stored_unasked_is_refused(
         open_inputs(Stored(unasked), missing="pairwise", absent=absent)
 
 
+def test_ref_is_refused_for_a_merged_file_whose_gaps_were_stored_as_unknown(tmp_path, panel):
+    data = variant_sites(ALL.take(slice(12)))
+    path = write(replace(data, calls=np.where(data.calls, data.calls, 3)), tmp_path / "merged.vcf")
+    cohort = Stored(open_source(path, absent="missing", missing="pairwise"))
+    with pytest.raises(Refused, match="stored with --absent missing"):
+        open_inputs(cohort, missing="pairwise", absent="ref")
+    assert np.array_equal(codes(open_inputs(cohort, missing="pairwise")[0]) == 3, data.calls == 0)
+    alone = Stored(open_source(write(variant_sites(ALL.take([0])), tmp_path / "one.vcf"), absent="missing"))
+    assert_true(open_inputs(alone, panel, **REF)[0], [0], range(SITES))
+
+
 def test_a_frames_level_of_names_serves_lists_and_alignment(panel):
     levels = pd.MultiIndex.from_tuples(MARKERS, names=["SNP", "CHR", "POS", "COUNTED", "ALT"])
     frame = pd.DataFrame(ALL.calls[:30], columns=levels)

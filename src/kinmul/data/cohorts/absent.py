@@ -113,7 +113,18 @@ def _merged_with_rejected_sites(source: Source, counts: Counts, reading: Reading
 
 
 def refuse_stored_gaps(source: Source, missing_calls: int, reading: Reading) -> None:
-    """Refuses a merged file that was stored unasked, over HTTP or by an earlier version."""
+    """Refuses a merged file that was stored unasked, or with another --absent than is now given."""
+    if (
+        (reading.absent, _recorded(source)) == ("ref", "missing")
+        and missing_calls
+        and source.steps[0].samples > 1
+    ):
+        raise Refused(
+            "bad-input",
+            f"{source.name} was stored with --absent missing, so --absent ref cannot make its ./. calls 0/0; "
+            "upload its files again with --absent ref, or if that is meant for another cohort, upload that "
+            "one with it and leave it out here",
+        )
     if (
         reading.absent == "missing"
         or _recorded(source)
