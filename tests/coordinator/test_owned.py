@@ -17,6 +17,7 @@ from kinmul.pool.sessions import Pool
 from kinmul.protocol.members import Member
 from kinmul.protocol.tasks import PROTOCOL, Report
 from kinmul.protocol.tiles import VerifiedTile
+from kinmul.scheduling.job import JobScheduler
 from tests.scheduling.examples import cohort, pool
 
 PLAN = plan(Request(a=cohort(30_000), b=cohort(30_000, name="b")), pool(6))
@@ -123,3 +124,13 @@ async def test_catching_up_takes_back_no_stripe_of_an_unanswered_commit_and_dela
     owner._leave_workers()
     assert [call.args[3].stripes_done for call in ledger.ownership.commit.call_args_list] == [1, 1, 1]
     assert ledger.mock_calls[1][0] == "members.quarantine"
+
+
+@pytest.mark.parametrize("remembered", [{"m0"}, {"m0", "m1"}], ids=["restored", "registered here"])
+def test_a_job_awaits_the_same_machines_as_the_pool(remembered):
+    *live, quarantined = pool(7, per_machine=6)
+    workers = [*live, msgspec.structs.replace(quarantined, live=False)]
+    assert (
+        JobScheduler("job", 1, PLAN, [], workers, 0, machines=remembered).state.topology.machines
+        == remembered
+    )

@@ -142,3 +142,12 @@ async def test_a_quarantine_outlasts_an_allocation(ledger):
     await ledger.members.release("york-1002-0")
     await start(ledger, ["york-1002-0"], "york")
     assert await quarantined() == {"york-1001-0"}
+
+
+async def test_releasing_a_worker_that_only_a_restore_has_listed_adds_no_machine(desk, ledger):
+    await ledger.members.quarantine("checker", "it miscomputes", None)
+    desk.server.sql("DELETE FROM machines WHERE worker = 'checker'")  # as a restore leaves it
+    key = await ledger.users.issue_key()
+    assert await ledger.members.release("checker", key) and await ledger.members.release("checker", key)
+    assert not await ledger.members.release("one") and not await ledger.members.release("nobody")
+    assert {each.machine for each in await ledger.members.all()} == await ledger.members.machines() == {"one"}

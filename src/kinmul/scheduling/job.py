@@ -211,7 +211,8 @@ class JobScheduler:
         pool = [each if self._has_room(each.memory_bytes) else replace(each, slow=True) for each in pool]
         # A slot keeps its place for ever, but its machine stops counting when an administrator forgets it.
         slots = (slot for slot in state.slots if slot.answers or not remembered)
-        machines = {*remembered, *(worker.machine for worker in pool), *(slot.machine for slot in slots)}
+        workers = (worker for worker in pool if worker.live or not remembered)  # as for a restored quarantine
+        machines = {*remembered, *(worker.machine for worker in workers), *(slot.machine for slot in slots)}
         was_one, state.topology = state.topology.on_one_machine, Topology(frozenset(machines))
         racks = {each.rack for each in pool if each.live} | {slot.rack for slot in state.slots if slot.up}
         state.several_racks = len(racks) > 1

@@ -47,8 +47,8 @@ ON CONFLICT (worker) DO UPDATE SET machine = excluded.machine
 """
 _MACHINES = "SELECT DISTINCT machine FROM machines"
 _LEFT = f"{_MACHINES} EXCEPT SELECT machine FROM members ORDER BY machine"
-_NAMED = """SELECT worker FROM machines WHERE %(name)s IN (worker, machine)
-    UNION SELECT name FROM members WHERE name = %(name)s"""
+_REMEMBERED = "SELECT worker FROM machines WHERE %(name)s IN (worker, machine)"
+_NAMED = f"{_REMEMBERED} UNION SELECT name FROM members WHERE name = %(name)s"
 _NAMED_OR_FORGOTTEN = f"{_NAMED} UNION SELECT key FROM idempotency_keys WHERE key = %(key)s"
 _FORGET = f"""
 WITH {FRESH}, named AS (SELECT worker FROM ({_NAMED}) AS found WHERE {IS_FRESH}),
@@ -140,6 +140,9 @@ class Members:
         )
 
     async def release(self, name: str, key: str | None = None) -> bool:
+        """One that only a restore has listed leaves the list, or jobs would wait for its machine."""
+        if not await self._database.run(_REMEMBERED, {"name": name}):
+            return await self.forget(name, key)
         return await self._change("UPDATE members SET quarantined = NULL, draining = false", name, key)
 
     async def drain(self, name: str, key: str | None = None) -> bool:
