@@ -16,4 +16,4 @@ A fetch that has got nothing in 10 s still asks it, since it may be cut off only
 
 **Test.** `test_a_worker_that_is_down_is_asked_for_nothing_but_signs_of_life` in `tests/coordinator/test_stragglers.py` is back unchanged. It shows the bug only by chance.
 These always fail without the fix: the three tests with `is_down` in `tests/worker/test_fetching.py`, `tests/worker/test_who_is_down.py`, and `test_idle_workers_hear_who_is_down…` in `tests/coordinator/test_large_pool.py`.
-After the fix, that test and `test_nothing_piles_up…` each passed eight runs as the first on their cluster, and the second three more on two cores.
+After the fix, that test and `test_nothing_piles_up…` each passed eleven runs of eleven as the first on their cluster, three of them on two cores.
