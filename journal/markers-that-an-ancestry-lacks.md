@@ -30,4 +30,7 @@ Each seeded cohort had 100 to 400 people of one to four ancestries, on nested, o
 - Most of what remains has six given components of pure noise for about 100 training samples, or is [N1621](bugs/N1621-arrays-that-share-few-markers.md).
 - In 400 more, with failed samples and rare markers, false pairs fell from 5,056 to 651, with 29 refused and six worse. Much of that was [N1620](bugs/N1620-an-array-without-rare-markers-makes-components.md).
 
-No real genotypes and no linkage were tried.
+## Real people
+
+Of BOLT-LMM's 379 Europeans, 10 to 98% were cut down to 5 to 50% of the markers, in seven ways. No way gave more false pairs than before, and the two in which 16 components had stood out now had 4 and 2.
+The relatives' largest error went from 0.017 to 0.019. No real cohort of several continents was tried.
