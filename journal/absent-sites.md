@@ -113,8 +113,7 @@ It found nearly every file of up to five founders beside eight strangers or more
 
 ## What is not found
 
-- Part of a joint file whose only partner is one or two people with few rare variants, or one of the panel's own.
-- One person cut out of a couple's file, if both cohorts count the rarer allele.
+- Part of a joint file beside a single inbred line, and in some draws beside one foreigner or a panel without rare markers (N1607).
 - A loss that leaves fewer than 20 telling sites, as in a file of a few thousand markers.
 - Among rejected candidates, a loss of up to 3% in a file of many small families. That moves a kinship by up to 0.005.
 - PLINK 1's file of variant sites beside a typed one from PLINK 1, if the markers have no rare alleles. That was so only in simulations with flat frequencies.

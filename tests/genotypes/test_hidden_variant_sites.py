@@ -1,5 +1,6 @@
 """Files of variant sites that do not show it by themselves, and sites that are absent for other reasons."""
 
+from contextlib import suppress
 from dataclasses import replace
 
 import numpy as np
@@ -322,6 +323,14 @@ def test_a_large_joint_file_is_refused_or_filled_beside_another_ancestry(tmp_pat
     assert found[0].markers == np.vstack([ours.calls, foreigners.calls]).any(axis=0).sum()
     natives = write(replace(foreigners, calls=foreigners.calls * ~foreign), tmp_path / "b.vcf")
     assert open_inputs(panel, natives, align=True)[0].markers == ours.calls.any(axis=0).sum()
+
+
+@open_bug("N1607")
+def test_a_line_that_was_cut_out_of_a_joint_file_is_found_beside_a_single_line(tmp_path):
+    one = write(variant_sites(lines(5)).take([0]), tmp_path / "one.vcf")
+    with suppress(Refused):
+        if open_inputs(one, write(lines(1, seed=2), tmp_path / "b.vcf"), align=True)[0].markers < SITES:
+            raise BugShows
 
 
 @open_bug("N1603")
