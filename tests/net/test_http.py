@@ -22,15 +22,17 @@ from tests.cluster import local_configuration
 
 DEFAULT = local_configuration({})
 ISSUED = msgspec.structs.replace(DEFAULT, pool_tls=certificates.new_authority("test", []))
+PLAIN = local_configuration({})  # stands for the way that pieces take in such a cluster
 LARGE = os.urandom(2_500_000)
 TAG = Tag("job", "plan", 1, 2, 3, 4, 5)
 
-either = pytest.mark.parametrize("config", [DEFAULT, ISSUED], ids=["self-issued", "issued"])
+either = pytest.mark.parametrize("config", [PLAIN, DEFAULT, ISSUED], ids=["plain", "self-issued", "issued"])
 
 
 @contextlib.asynccontextmanager
 async def serving(config, routes):
-    server = http.HttpServer("key", tls.pool_context(config, server=True), routes)
+    plain = ("/",) * (config is PLAIN)
+    server = http.HttpServer("key", tls.pool_context(config, server=True), routes, plain=plain)
     try:
         yield await server.start("127.0.0.1", 0)
     finally:
@@ -39,7 +41,7 @@ async def serving(config, routes):
 
 @contextlib.asynccontextmanager
 async def asking(config, key="key"):
-    client = http.HttpClient(key, tls.pool_context(config))
+    client = http.HttpClient(key, None if config is PLAIN else tls.pool_context(config))
     try:
         yield client
     finally:
@@ -81,6 +83,17 @@ async def test_nothing_is_served_without_the_key(config):
     async with serving(config, {("GET", "/"): served.append}) as port, asking(config, "guess") as client:
         assert (await get(client, port)).status == 401
     assert not served
+
+
+async def test_whoever_hears_a_plain_request_does_not_learn_the_key():
+    with socket.create_server(("127.0.0.1", 0)) as impostor:
+        async with asking(PLAIN, "the pool's secret") as client:
+            request = asyncio.create_task(get(client, impostor.getsockname()[1], "/pieces/one"))
+            with (await asyncio.to_thread(impostor.accept))[0] as connection:
+                overheard = await asyncio.to_thread(connection.recv, 10_000)
+                request.cancel()
+                await asyncio.gather(request, return_exceptions=True)
+    assert b"/pieces/one" in overheard and b"secret" not in overheard
 
 
 async def test_a_signature_opens_only_its_own_path():
@@ -156,7 +169,8 @@ async def main(config, count=itertools.count(1)):
         number = next(count)
         await asyncio.sleep(float(request.query.get("hold", 0)))
         return http.Reply(200, str(number).encode())
-    server = http.HttpServer("key", tls.pool_context(config, server=True), {("GET", "/"): handle})
+    trust, plain = tls.pool_context(config, server=True), tuple(sys.argv[1:])
+    server = http.HttpServer("key", trust, {("GET", "/"): handle}, plain=plain)
     print(await server.start("127.0.0.1", 0), flush=True)
     await asyncio.Event().wait()
 
@@ -166,7 +180,8 @@ uvloop.run(main(msgspec.json.decode(sys.stdin.readline(), type=Config)))
 
 @either
 async def test_a_thawed_server_does_not_work_through_abandoned_requests(config):
-    with subprocess.Popen([sys.executable, "-c", COUNTER], stdin=-1, stdout=-1) as server:
+    plain = ["/"] * (config is PLAIN)
+    with subprocess.Popen([sys.executable, "-c", COUNTER, *plain], stdin=-1, stdout=-1) as server:
         try:
             server.stdin.write(msgspec.json.encode(config) + b"\n")
             server.stdin.flush()
