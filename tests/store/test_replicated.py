@@ -37,6 +37,12 @@ async def test_a_confirmed_object_is_already_on_three_nodes(stores: Stores, stor
     assert held == dict.fromkeys(objects, 3)
 
 
+def test_a_serving_node_keeps_no_leave_to_start_anyway(stores: Stores) -> None:
+    """N1701: it would skip the next wait, however much later."""
+    (leave := stores.root / "store-0" / "start-anyway").touch()
+    wait_until(lambda: not leave.exists(), "the file to go", FAILOVER_S)
+
+
 async def test_what_one_node_confirms_the_others_serve_at_once(stores: Stores, store: Store) -> None:
     first, *others = map(stores.bucket, stores.names)
     for key, data in (chunk("at once") for _ in range(20)):

@@ -253,6 +253,8 @@ class Supervisor:
         clean = False
         while True:
             seen = self._look()
+            if OVERRIDE.exists():  # it came after the wait had ended, and must not end a later one
+                OVERRIDE.unlink(missing_ok=True)
             was_clean, clean = clean, rules.is_clean(self._node, seen)
             self._show_ready(clean and self._gateway_listens())
             if rules.all_groups_are("clean", seen):
