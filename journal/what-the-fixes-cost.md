@@ -22,3 +22,21 @@ At 3c4a7c9a a first read also waits for a witness (N1168). The host was noisy, s
 | the small table | 1.58 (1.70) | 1.65 (1.87) |
 | the pairs | 10.02 (11.67) | 9.85 (10.58) |
 | processor time | 339 (359) | 346 (362) |
+
+At c8c3d975 all ten cases were timed, in three rounds with no untimed one. 45c0c932 went first in each, on the same files, and every answer agreed with the peer's.
+
+| | 45c0c932 | c8c3d975 | |
+| --- | --- | --- | --- |
+| the large table | 6.00 (9.82) | 6.22 (6.63) | +4% |
+| the small table | 1.39 (1.41) | 1.46 (1.55) | +5% |
+| the pairs | 7.35 (8.04) | 8.29 (8.43) | +13% |
+| the pairs from a vcf.gz | 9.14 (9.34) | 10.75 (11.00) | +18% |
+| 379 real people | 1.05 (1.15) | 1.06 (1.09) | +1% |
+| a relationship matrix | 7.59 (8.71) | 8.93 (9.07) | +18% |
+| quality control | 0.97 (1.17) | 1.02 (1.13) | +5% |
+| PC-Relate, given components | 8.93 (9.50) | 9.85 (11.73) | +10% |
+| PCA with `--approx` | 13.98 (14.43) | 17.06 (17.48) | +22% |
+| exact PCA | 30.17 (32.30) | 47.53 (47.57) | +58% |
+
+The host's noise is as large as most of these: in the quietest round, all but the last were within 7%. The exact PCA's cost is real.
+With missing calls it now keeps [a third copy of its matrix](pca-of-the-whole-matrix.md#three-keepers), so that no slow worker holds it up, and on one machine that copy takes the same cores.
