@@ -216,6 +216,7 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [Checking on thirty-two machines](checking-on-thirty-two-machines.md)
 - [Verdicts on the promises](verdicts-on-the-promises.md)
 - [The promises at full strength](the-promises-at-full-strength.md)
+- [Checking after the fixes](checking-after-the-fixes.md)
 
 ## The source and its tests
 
@@ -225,6 +226,7 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [Running the whole suite in minutes, and without luck](the-whole-suite.md)
 - [A failure should name its test and its cause](a-suite-that-names-the-cause.md)
 - [Tests that went with their mechanism](tests-that-went-with-their-mechanism.md)
+- [A second reading of the tests that changed](a-second-reading-of-changed-tests.md)
 - [A review of segments, and of the tests that changed](review-of-segments-and-changed-tests.md)
 - [The tests that kept the second design from landing](landing-the-second-design.md)
 

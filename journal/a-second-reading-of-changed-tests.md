@@ -1,0 +1,37 @@
+# A second reading of the tests that changed
+
+A model that had written none of these tests compared them at 0cced22f with 45c0c932 and e171ad9b. Paths are under `tests/`.
+
+| file | verdict |
+| --- | --- |
+| `net/test_http.py` | It had lost its three plain cases, and the check that a listener does not hear the key, though a default cluster still sends pieces in the plain. This reader put them back, and another read that. |
+| `store/test_two_of_three.py` | **Weaker in its timing.** The ledger now ends before the store nodes, which avoids the order that failed. That order is the open bug N1664, and only a model of the rules plays it. Limits and assertions are the same. |
+| `folder/test_impostors.py`, now `net/test_stopped_nodes.py` | Stricter: a listener hears no request at all. It calls no running store, but `store/test_access.py` and `store/test_single.py` do, and the second has the URL that outlasts a restart. |
+| `open_bugs/test_repeated_requests.py` | Its case passes in `net/test_stopped_nodes.py`. A request for a piece can still be repeated while its task runs, as N161 says. |
+| `coordinator/test_second_opinions.py` | Stricter on wrong counts, and **weaker on availability, by design**: an upload now waits for a second machine. The test of the shortened wait went with that wait. |
+| `coordinator/test_stragglers.py` | As strict in sum. Both bounds are as before. TLS hides what a new connection asks for, so a second test reads the routes. |
+| `coordinator/test_vouchers.py` | Stricter: the job that had to wait must now end, under three codes and on four pools. The wait is tested with both checkers faulty, by the same bounds. |
+| `backup/test_marks.py` | Stricter on old ledgers, and **weaker on availability, by design**: three ledgers now need the store once before they are used. **One test has a mock for its examiner**, which forces the path that it is about. |
+| `steps/test_kept_matrix.py` | As strict. The case of 600 workers has three copies, as the plan now does, and all cases of two keepers stay. |
+| `history/half_alive.py` | As strict: the seed, the episodes, the limit and the assertions are the same, and partly in `history/episodes.py`. |
+| `deploy/firewalled.py`, `deploy/test_firewall.py` | Stricter: the store's port must be closed. The limit on connections to it went with that opening. |
+| `ops/test_strangers.py` | As strict. The test of a listener's account went with its only caller, which now verifies a certificate and is tested for that. |
+| `store/test_single.py`, `test_room.py`, `test_overload.py`, `late_proxy.py`; `folder/test_gateway.py`, `test_strangers.py`, `test_leftovers.py` | As strict, over TLS. The sizes and the bounds on time are the same. |
+| `store/test_access.py` | Stricter: every URL and every link of Ceph's must be encrypted. |
+| `planning/test_tiny_tiles.py`, `client/test_verifying_labels.py`, `reducers/test_few_calls.py`, `ops/test_machines.py`, `archive/test_surviving.py` | The same cases, and more. |
+| `pc_relate/test_arithmetic.py` | As strict. The earlier plan's bits are still demanded, but only those hold it now: the comparisons with float64 follow the present plan. |
+| `pc_relate/test_job.py`, `test_missing_calls.py` | As strict, for rules that were changed on purpose (N1343, N1345). The bound is the same, and the test itself names the markers that its reference leaves out. |
+| `open_bugs/test_untyped_ancestry.py`, now `pc_relate/test_arrays.py` | Stricter: the same cohort, all pairs, and given components too. |
+| `steps/test_job.py` | As strict: bit for bit, against the version that the service plans. |
+| `open_bugs/test_lists.py` | Stricter for the README. A bug that was only read may now have an expected failure. |
+| `open_bugs/test_long_waits.py` | N1133's case passes as it was. N1135's passes on 1,000 MiB, and **its former 800 bytes would still fail**, since small holdings are exempt. N1136's is played on real nodes, where every tile needs the copy. |
+| `api/test_earlier_clients.py` | Stricter in what is refused. What an earlier client was served is refused on purpose (N1312), and plain products and other programs are still served. |
+| `integrity/test_witnesses.py`, `test_bystanders.py` | Stricter: the very entry must be witnessed. |
+| `ledger/test_own_postgresql.py` | As strict but for the revision, which a restore now changes on purpose. `backup/test_going_back.py` holds that. |
+| `ledger/test_repair.py` | Stricter: the expected failure passes, with a reuse and a repair. |
+| `archive/test_last_tiles.py` | Stricter: the same words, read from the log, and an exit code of 0. |
+| `buckets/test_versions.py` | Stricter: a bucket that denies the question is now refused. |
+| `growing/test_appending.py` | As strict: a repeat without a key now adds nothing, and has a test of its own. |
+| `gateway/test_uploading.py` | **Slightly weaker:** the impostor may also hear a probe of health. It must still hear no body, and now no authorization either. |
+| `scheduling/test_half_alive.py` | Stricter: one limit fell from 120 s to 15, and there are more cases. |
+| `blackbox/trials.py` | As strict. It asks the store over TLS, without verifying it, and still demands the refusal. |
