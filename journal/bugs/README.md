@@ -605,3 +605,4 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1623 | [`verify` refuses a right table of two cohorts if one of them was filtered by itself](N1623-verify-filters-both-cohorts.md) | a reviewing model |
 | N1606 | [`--absent ref` is ignored for a merged VCF that was stored with `--absent missing`](N1606-absent-ref-is-ignored-for-a-stored-merge.md) | a testing model |
 | N1667 | [A restored quarantine still keeps the jobs of a pool of one machine waiting](N1667-a-restored-quarantine-stops-one-machine.md) | a testing model |
+| N1701 | [A late `start-anyway` lets a store node skip its next wait](N1701-start-anyway-outlasts-its-wait.md) | a testing model |
