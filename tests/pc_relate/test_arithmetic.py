@@ -188,6 +188,13 @@ def test_the_model_and_both_reducers_give_their_recorded_bits(each_path, version
     assert " ".join(blake3(each.tobytes()).hexdigest(6) for each in made) == RECORDED[version, predicts]
 
 
+def test_the_fourth_search_gives_its_recorded_bits_for_a_diverse_minority(each_path):
+    noise = np.frombuffer(blake3(b"minority").digest(2 * 60 * 700), np.uint8).reshape(2, 60, 700)
+    calls = (noise < np.where(np.arange(60) < 12, 128, 30)[:, None]).sum(axis=0, dtype=np.uint8)
+    third, fourth = (b"".join(map(np.ndarray.tobytes, fitted(calls, founders(60), each))) for each in (3, 4))
+    assert third != fourth and blake3(fourth).hexdigest(6) == "4479978aad53"
+
+
 def test_kinships_agree_with_float64_whatever_the_components_scale_and_order():
     calls, trains = families(303, 5000), founders(303)
     scores = exact_components(calls, 4)[1].astype("f")
@@ -247,6 +254,13 @@ def test_inbreeding_does_not_pass_for_ancestry(inbred):
     calls = rng.binomial(2, frequencies, (200, len(frequencies)))
     calls[:inbred] = 2 * rng.binomial(1, frequencies, calls[:inbred].shape)
     assert components_of(calls).shape[1] == 0
+
+
+def test_a_minority_with_many_alleles_of_its_own_makes_no_components_of_noise():
+    rng, frequencies = continents(2)
+    frequencies[:, :8000] = [[0], [0.15]]
+    calls = rng.binomial(2, frequencies.repeat([200, 30], axis=0))
+    assert components_of(calls).shape[1] == 1
 
 
 def test_many_missing_calls_hide_no_ancestry():

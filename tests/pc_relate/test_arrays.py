@@ -111,6 +111,6 @@ def test_the_groups_have_their_recorded_bits_in_any_spans(each_path, monkeypatch
     calls[3:57:3, 2000:] = 3
     if columns_at_once:
         monkeypatch.setattr(called_fit, "_span", lambda *_: 900)
-    model = fitted(calls, np.arange(60) < 57, columns_at_once=columns_at_once)
+    model = fitted(calls, np.arange(60) < 57, 3, columns_at_once=columns_at_once)
     assert np.flatnonzero(model[0][:, 3]).tolist() == [0, 57]
     assert " ".join(blake3(each.tobytes()).hexdigest(6) for each in model) == RECORDED

@@ -25,12 +25,13 @@ from kinmul.analyses.steps.interface import Analysis, Answer, Genotypes, NoAnswe
 from kinmul.analyses.steps.standardised import ABOVE_NOISE, Standardised
 from kinmul.arithmetic.thin import dense
 from kinmul.arithmetic.thin.dense import Matrix, Vectors
-from kinmul.arithmetic.thin.step import Over, Plane, Step
+from kinmul.arithmetic.thin.step import Over, Plane, Step, scale_for
 
 CANDIDATES = 16
 # The first version took every sample for outbred and fully called, and left out more components. Like the
-# second, it placed a sample by its call rate alone. Those run only to compute a lost tile again.
-VERSION = 3
+# second, it placed a sample by its call rate alone. The third took no sample for more diverse than the
+# cohort. Those run only to compute a lost tile again.
+VERSION = 4
 LEAST_FREQUENCY = 0.01  # of a marker in the search. Rarer alleles would make components of single samples
 SAMPLES_EACH = 3  # at least, for each component, so that the regression leaves residuals
 LEAST_EFFECT = 0.002  # on some pair's kinship. In a large cohort, linkage makes components that have less
@@ -230,7 +231,7 @@ class Ancestry(Regression, frozen=True, tag="ancestry"):
             z, common = Standardised(genotypes, np.where(shared, frequencies, 0)), shared
             rates = (yield from unfitted.over_calls(shared)) / shared.sum()
             vectors, sums = yield from self._search(genotypes, z, trains, rates, most, vectors)
-        if self.version == VERSION and genotypes.has_missing:
+        if (self.version or 0) >= 3 and genotypes.has_missing:
             design = np.vstack([trains, vectors])
             if (yield from called_fit.is_needed(design, genotypes.markers, self._width)):
                 loadings = yield from self._in_batches(z.transposed_times, vectors)
@@ -255,7 +256,10 @@ class Ancestry(Regression, frozen=True, tag="ancestry"):
         count, markers = int(trains.sum()), int(np.count_nonzero(z.frequencies))
         scales, called = np.ones(genotypes.samples, np.float32), float(markers)
         if self.version:
-            scales = np.asarray(1 / np.sqrt((yield from _chance_variances(genotypes, z, rates))), np.float32)
+            variances = yield from _chance_variances(genotypes, z, rates)
+            if self.version >= 4:
+                variances = np.maximum(variances, (yield from _diversities(genotypes, z)))
+            scales = np.asarray(1 / np.sqrt(variances), np.float32)
             called *= float(dense.total(rates[trains])) / count
         noise = standardised.largest_by_chance(count, called)
 
@@ -339,6 +343,18 @@ def _chance_variances(genotypes: Genotypes, z: Standardised, rates: Matrix) -> S
     [[heterozygous]] = yield Step("markers", planes, thin)
     expected = np.maximum(rates * dense.total(2 * minor * (1 - minor)), 1)
     return np.asarray(np.maximum(rates, LEAST_CALL_RATE) * np.maximum(2 - heterozygous / expected, 1))
+
+
+def _diversities(genotypes: Genotypes, z: Standardised) -> Steps[Matrix]:
+    """The same for an outbred sample of any ancestry, whose heterozygous calls are as many as its variance.
+
+    It is well over 1 for a minority with many alleles that are rare in the cohort, as Africans have.
+    """
+    planes: tuple[Plane, ...] = (*standardised.planes_of(genotypes.has_missing), "heterozygous")
+    thin, squares = np.zeros((len(planes), 1, genotypes.markers), np.int32), np.square(z.weights)
+    thin[-1] = np.rint(squares * (scale := scale_for(squares.max())))
+    [[sums]] = yield Step("markers", planes, thin)
+    return np.asarray(sums / scale / np.count_nonzero(squares))
 
 
 def _arbitrary(count: int, size: int) -> Vectors:
