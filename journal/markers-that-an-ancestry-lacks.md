@@ -11,7 +11,7 @@
 | a mask in both screens and both recounts | It had been thought necessary. Not built. |
 | **a further term in the model** | Chosen. It is 1 for a group's samples, and 8 at its markers, so that their expected count lies over 1.98. The screens hold for any model, so the pairs' code is unchanged. |
 
-A group is made only if every sample keeps 1,600 common markers, or a quarter of its calls. Otherwise a relative on the other array would be lost.
+A group is made only if every sample keeps 1,600 common markers, or a quarter of its calls. Otherwise a relative on the other array would be lost. A failed sample need keep only half the share of a fully typed one.
 
 ## Random cohorts
 
@@ -29,6 +29,8 @@ Each seeded cohort had 100 to 400 people of one to four ancestries, on nested, o
 - Four cohorts got one more false pair, of up to 0.051 where there had been none. That is the price of fewer markers.
 - Most of what remains has six given components of pure noise for about 100 training samples, or is [N1621](bugs/N1621-arrays-that-share-few-markers.md).
 - In 400 more, with failed samples and rare markers, false pairs fell from 5,056 to 651, with 29 refused and six worse. Much of that was [N1620](bugs/N1620-an-array-without-rare-markers-makes-components.md).
+
+A testing model's 317 cohorts were better or equal, but for one in which eight admixed people lost their component at 2,300 shared markers, and got up to 0.09.
 
 ## Real people
 

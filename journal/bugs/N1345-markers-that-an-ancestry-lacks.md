@@ -15,6 +15,8 @@ One population did the same: where 95 of 100 people had a twentieth of the marke
 If too few markers would be left, and two samples would pass for relatives, the job fails and names the remedy. [N1621](N1621-arrays-that-share-few-markers.md) is what remains there.
 [The journal](../markers-that-an-ancestry-lacks.md) has the options. No earlier regression over missing calls is reused, and `verify` rejects a result that lacks its groups.
 
+A testing model then showed that one failed sample could veto both parts for everybody. Now only a sample of another array can.
+
 **Cost.** With missing calls, up to 20 more steps. With several arrays, about twice the search and twice the regression. The pairs of a sample in a group pass the first screen, and scatter more. None of this was timed.
 A submission has the new field `groups`, and a `.pcs` file may have `GROUP` columns.
 

@@ -60,6 +60,13 @@ def test_three_fully_typed_training_samples_do_not_become_a_component():
     assert np.argwhere(found >= 0.0442).tolist() == [[180, 200]] and abs(found[180, 200] - 0.25) < 0.03
 
 
+def test_a_failed_sample_does_not_keep_markers_from_being_left_out():
+    rng, (home, abroad) = continents(2, 30_000)
+    calls = rng.binomial(2, np.repeat([home, abroad], [170, 32], axis=0)).astype(np.uint8)
+    calls[170:198, 4000:], calls[0, rng.random(30_000) < 0.8] = 3, 3
+    assert kinships_of(calls, fitted(calls, np.arange(202) < 200))[1:].max() < 0.0442
+
+
 def test_one_population_with_few_fully_typed_training_samples_has_no_relatives():
     rng, [frequencies] = continents(1, 60_000)
     calls = rng.binomial(2, frequencies, (102, 60_000)).astype(np.uint8)

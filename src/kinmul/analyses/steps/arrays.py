@@ -33,4 +33,4 @@ def shared_markers(
     if not unfitted.ENOUGH <= shared.sum() <= (1 - _NOTICEABLE) * among.sum():
         return None
     calls, kept = (yield from unfitted.over_calls(among)), (yield from unfitted.over_calls(shared))
-    return shared if unfitted.suffices(kept, calls)[calls >= unfitted.ENOUGH].all() else None
+    return shared if unfitted.suit_everybody(shared, among, kept, calls) else None

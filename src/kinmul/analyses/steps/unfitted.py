@@ -64,9 +64,9 @@ def find(genotypes: Genotypes, by_sample: Vectors, width: int, most: int) -> Ste
         # A sample's error is at least this share of the corner's, by Cauchy and Schwarz.
         shares = np.square(dense.total(designs * way[:, None]))
         harm = shares * (yield from _still_counted(excess * common, found)) / _UNIT / np.maximum(calls, 1)
-        kept = yield from over_calls(common & (found.by_marker == 0) & (excess == 0))
-        members = (harm > _HARM) & (harm * harm * kept > 1) & suffices(kept, calls)
-        if count < most and members.any() and suffices(kept, calls)[calls >= ENOUGH].all():
+        kept = yield from over_calls(left := common & (found.by_marker == 0) & (excess == 0))
+        members = (harm > _HARM) & (harm * harm * kept > 1) & _suffices(kept, calls)
+        if count < most and members.any() and suit_everybody(left, common, kept, calls):
             found.by_sample[members] |= 1 << count
             found.by_marker[excess > 0] |= 1 << count
             count += 1
@@ -87,7 +87,17 @@ def corners(design: Vectors) -> Iterator[Matrix]:
         rest -= along * (dense.total(along * rest) / squares[sample])
 
 
-def suffices(kept: Counts, calls: Counts) -> Mask:
+def suit_everybody(left: Mask, among: Mask, kept: Counts, calls: Counts) -> bool:
+    """Whether the markers that are `left` will do, given each sample's calls there and `among` all.
+
+    A failed sample does not decide it. That keeps about the same share of its calls as a fully typed one.
+    """
+    some, every = left.sum(), among.sum()
+    content = (calls < ENOUGH) | _suffices(kept, calls) | (2 * kept * every >= calls * some)
+    return bool(_suffices(some, every) and content.all())
+
+
+def _suffices(kept: Counts | np.integer, calls: Counts | np.integer) -> Mask:
     return np.asarray(kept >= np.minimum(ENOUGH, calls / 4))
 
 
