@@ -8,6 +8,6 @@ Status: fixed. Found by a testing model.
 
 **Fix.** The service makes the same test before it accepts or reuses a job, if both cohorts have marker labels and one came from no file and names no counted allele.
 
-**Cost.** Such a submission counts up to 2,048 samples of each cohort, so it is refused, and not queued, while no workers are live. Jobs on files are as before.
+**Cost.** Such a submission counts up to 2,048 samples of each cohort, so it is refused with that reason, and not queued, while no workers are live. The fifth promise allows that, as for a relationship matrix. Jobs on files are as before.
 
 **Test.** `tests/api/test_counted_alleles.py`. It fails with the fix taken out.

@@ -14,4 +14,4 @@ Each refusal takes httpx's own `User-Agent` and a second sign: the recorded step
 
 **Cost.** Researchers must upgrade their clients with the service. A program that uses httpx and sends one of those signs must set a `User-Agent`, which the refusal says.
 
-**Test.** `tests/api/test_earlier_clients.py`. Each fails with the fix taken out.
+**Test.** `tests/api/test_earlier_clients.py`. Each fails with the fix taken out. The real client of 45c0c932 was refused in the same way.

@@ -137,6 +137,18 @@ def test_nor_do_those_that_a_light_filter_took_from_a_few_people(tmp_path, count
     assert np.array_equal(codes(found), few.calls[:, [each.position - 100 for each in found.labels.markers]])
 
 
+@pytest.mark.parametrize("count", [2, 3, 4])
+def test_nor_do_those_of_a_couple_or_a_small_family(tmp_path, count):
+    family, others = people(count, 2), people(100, seed=2)
+    family.calls[:, ::10], others.calls[:, ::10] = 2, 2  # there the reference has the rare allele
+    panel, passed = write(others, tmp_path / "panel.vcf"), np.random.default_rng(7).random(SITES) > 0.1
+    for kept in passed, family.calls.min(axis=0) < 2:
+        path = write(variant_sites(family.take(columns=kept)), tmp_path / "a.vcf")
+        with pytest.raises(Refused, match="as if a filter had removed"):
+            open_inputs(path, panel, align=True, absent="ref")
+    assert_whole(open_inputs(write(variant_sites(family), path), panel, align=True, absent="ref")[0], family)
+
+
 def test_a_filtered_panel_that_lacks_few_rare_variants_is_compared_at_its_own_sites(tmp_path):
     passed = (np.random.default_rng(7).random(SITES) > 0.08) & (FREQUENCIES > 0.008)
     panel = variant_sites(people(100).take(columns=passed))
@@ -330,6 +342,16 @@ def test_a_line_that_was_cut_out_of_a_joint_file_is_found_beside_a_single_line(t
     one = write(variant_sites(lines(5)).take([0]), tmp_path / "one.vcf")
     with suppress(Refused):
         if open_inputs(one, write(lines(1, seed=2), tmp_path / "b.vcf"), align=True)[0].markers < SITES:
+            raise BugShows
+
+
+@open_bug("N1609")
+def test_a_filter_is_found_in_one_persons_file(tmp_path):
+    passed = np.random.default_rng(7).random(SITES) > 0.1
+    her = write(variant_sites(people(1).take(columns=passed)), tmp_path / "her.vcf")
+    with suppress(Refused):
+        found = open_inputs(her, write(people(100, seed=2), tmp_path / "b.bed"), align=True, absent="ref")[0]
+        if found.markers == SITES:
             raise BugShows
 
 

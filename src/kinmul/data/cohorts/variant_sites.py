@@ -37,6 +37,7 @@ _SCARCE = 8  # times fewer sites than a rough prediction are next to none
 _OF_A_FAMILY = 0.35  # of a file's rare variants. One of a trio has half, and a typed foreigner fewer
 _RARE = 0.1  # carriers that a rare variant is expected to have among some samples
 _DRIFTED = 0.25  # times the share of another ancestry's 0/1 calls at its own variants may be that of its 1/1
+_FIXED = 0.8  # of a panel's calls are 1/1 at a variant that is nearly fixed
 _STRAY = 0.05  # 0/0 calls for each 0/1 call. Splitting multi-allelic sites makes a few
 _BLOCKS = frozenset({"<NON_REF>", "<*>", UNKNOWN_ALLELE})  # the ALT of a gVCF's line for a whole region
 
@@ -297,13 +298,15 @@ def causes_of_absence(
     So any further 1/1 calls in the `absent` columns are a filter's doing, unless yet more 0/1 calls come with
     them, as another ancestry's own variants do.
     """
-    if side.samples < _SEVERAL:
+    if side.samples == 1:
         return 0, 1
     theirs = _as_outbred(predictors(other).count_codes())
     lacking, shared = theirs[absent], theirs[found.b_columns]
     spectrum = Spectrum(side.samples, is_missed=True).add(own)
     repeats, own = spectrum.repeats(), own[found.a_columns]
     single = shared[_in_one_haplotype(own, repeats) | (_carriers(own) == 1)]  # an inbred line's is 1/1
+    if side.samples < _SEVERAL:
+        return _lost_of_nearly_fixed(lacking, shared, single) if other.samples >= FEW else 0, 1
     totals = np.maximum(lacking.sum(axis=0) + shared.sum(axis=0), 1)
     _, ones, twos, _ = lacking.sum(axis=0) / totals
     carriers = single[:, 1:3].sum()
@@ -316,6 +319,20 @@ def causes_of_absence(
     if foreign > max(MOST_LOST, never_seen, twos / 4):
         never_seen += foreign
     return float(removed) if removed > chance else 0, float(never_seen)
+
+
+def _lost_of_nearly_fixed(*counts: NDArray[np.float64]) -> float:
+    """The share that a filter took of a panel's commonest variants, which even a couple hardly ever lacks.
+
+    The panel's counts are at the sites that the file lacks, lists, and has in one founder's haplotype.
+    Another ancestry lacks some of them, but then has about as many of the last kind.
+    """
+    lacking, listed, single = (
+        np.count_nonzero(each[:, 2] > _FIXED * each[:, :MISSING].sum(axis=1)) for each in counts
+    )
+    excess = lacking - 2 * single
+    least = max(_ERRORS * (lacking + listed), _CHANCE * math.sqrt(lacking + 4 * single))
+    return float(excess / (lacking + listed)) if excess > least else 0
 
 
 def lacks_common_sites(samples: int, shared: Counts, absent: Counts) -> bool:
