@@ -11,6 +11,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1621 | [PC-Relate can distort the kinships of a few better typed people if a cohort's arrays share under 1,600 common markers](N1621-arrays-that-share-few-markers.md) | simulation |
 | N1607 | [Part of a joint file still passes `--align` beside a single inbred line, so NSNP is too low and kinship is off](N1607-part-of-a-joint-file-beside-one-line.md) | simulation |
 | N1625 | [Default PC-Relate can find components of noise in a minority that is both very diverse and inbred](N1625-a-diverse-and-inbred-minority.md) | a testing model |
+| N1609 | [`--absent ref` fills the sites that a filter removed from one person's VCF, or a light one from a few people's, and kinship is too low](N1609-some-filters-leave-no-trace.md) | a testing model |
 | N1081 | [A block of a large table that goes blank under the running ledger is noticed only after some minutes](N1081-a-block-goes-blank-under-the-running-ledger.md) | a testing model |
 | N1662 | [An old ledger can answer if a witness went back with it and two others are away](N1662-a-witness-goes-back-with-the-ledger.md) | a testing model |
 | N1663 | [A read's audit entry can be lost unnoticed if the store and most witnesses were away](N1663-a-read-without-any-witness.md) | a reviewing model |
@@ -608,3 +609,4 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1667 | [A restored quarantine still keeps the jobs of a pool of one machine waiting](N1667-a-restored-quarantine-stops-one-machine.md) | a testing model |
 | N1701 | [A late `start-anyway` lets a store node skip its next wait](N1701-start-anyway-outlasts-its-wait.md) | a testing model |
 | N1624 | [Default PC-Relate makes relatives of strangers in a minority that is more diverse than the cohort](N1624-a-diverse-minority-makes-components-of-noise.md) | a testing model |
+| N1608 | [`--absent ref` fills the filtered sites of a joint VCF of two to four people](N1608-absent-ref-fills-a-filtered-trio.md) | a testing model |
