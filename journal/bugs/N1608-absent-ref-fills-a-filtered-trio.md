@@ -2,11 +2,11 @@
 
 Status: fixed. Found by a testing model.
 
-**How it showed.** Beside 300 genomes, a grandchild's 0.125 was 0.035 with a tenth of a trio's sites removed, and -0.11 after `plink2 --mac 1`. Five people were refused.
+**How it showed.** Beside 300 genomes, a grandchild's 0.125 was 0.035 with a tenth of a trio's sites removed, and -0.11 after `plink2 --mac 1`. A family of five was filled with a twentieth removed.
 
 **Cause.** The test of N1301 begins at five samples, since fewer lack many common variants anyway.
 
-**Fix.** Beside 20 samples or more, they are judged at the variants that are nearly fixed there. It is refused if they lack over 2% more of those than twice the number that they have in one haplotype.
+**Fix.** Beside 20 samples or more, a file of 2 to 20 is also judged at the variants that are nearly fixed there. It is refused if it lacks over 2% more of those than twice the number that it has in one haplotype.
 
 **Cost.** An unfiltered family beside a very distant breed needs `--allow-marker-loss`. In simulation that began between an Fst of 0.2 and 0.4 for each. N1609 has what is not found.
 

@@ -2,7 +2,7 @@
 
 Status: open. Found by a testing model.
 
-**How it shows.** One person's file is never judged for a filter's traces, nor a file of up to four beside fewer than 20 people. A removal of up to 5% is often missed in a family, beside another continent's people, and beside a single inbred line. With 5%, a grandchild's 0.125 was 0.09.
+**How it shows.** One person's file is never judged for a filter's traces, nor a file of up to four beside fewer than 20 people. A removal of up to 5% is often missed in a family beside fewer than 20 people, beside another continent's people, and beside a single inbred line. With 5%, a grandchild's 0.125 was 0.09.
 
 **Cause.** The option says that absent sites are 0/0. N1605 and N1608 contradict it only where the calls clearly do.
 

@@ -137,11 +137,11 @@ def test_nor_do_those_that_a_light_filter_took_from_a_few_people(tmp_path, count
     assert np.array_equal(codes(found), few.calls[:, [each.position - 100 for each in found.labels.markers]])
 
 
-@pytest.mark.parametrize("count", [2, 3, 4])
+@pytest.mark.parametrize("count", [2, 3, 4, 5])
 def test_nor_do_those_of_a_couple_or_a_small_family(tmp_path, count):
     family, others = people(count, 2), people(100, seed=2)
     family.calls[:, ::10], others.calls[:, ::10] = 2, 2  # there the reference has the rare allele
-    panel, passed = write(others, tmp_path / "panel.vcf"), np.random.default_rng(7).random(SITES) > 0.1
+    panel, passed = write(others, tmp_path / "panel.vcf"), np.random.default_rng(7).random(SITES) > 0.04
     for kept in passed, family.calls.min(axis=0) < 2:
         path = write(variant_sites(family.take(columns=kept)), tmp_path / "a.vcf")
         with pytest.raises(Refused, match="as if a filter had removed"):

@@ -305,8 +305,9 @@ def causes_of_absence(
     spectrum = Spectrum(side.samples, is_missed=True).add(own)
     repeats, own = spectrum.repeats(), own[found.a_columns]
     single = shared[_in_one_haplotype(own, repeats) | (_carriers(own) == 1)]  # an inbred line's is 1/1
-    if side.samples < _SEVERAL:
-        return _lost_of_nearly_fixed(lacking, shared, single) if other.samples >= FEW else 0, 1
+    of_fixed = _lost_of_nearly_fixed(lacking, shared, single) if side.samples <= FEW <= other.samples else 0
+    if of_fixed or side.samples < _SEVERAL:
+        return of_fixed, 1
     totals = np.maximum(lacking.sum(axis=0) + shared.sum(axis=0), 1)
     _, ones, twos, _ = lacking.sum(axis=0) / totals
     carriers = single[:, 1:3].sum()
