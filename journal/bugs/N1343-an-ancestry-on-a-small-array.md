@@ -12,4 +12,6 @@ its full weight. An ancestry with fewer calls than that is still not fitted, and
 That first let failed samples with 550 random calls train too, and a testing model showed that they took a component's place. So with `--pcs N`, a sample that
 cannot show a second degree must also share 100 markers with the other such samples, on average.
 
+One of eight such cohorts had once got three false pairs with `--pcs 1`. That did not repeat: in eight more on a cluster, strangers reached 0.072, as they do with the true component, and all had the degree `unknown`.
+
 **Test.** `test_failed_samples_that_share_few_markers_…` and `test_an_ancestry_that_was_typed_on_a_small_array_trains` in `tests/pc_relate/test_job.py`.

@@ -10,4 +10,4 @@ Status: fixed. Found by a reviewing model.
 
 **Cost.** Such inputs are read twice.
 
-**Test.** `test_verify_gives_a_filter_only_to_the_cohorts_that_had_it` in `tests/pc_relate/test_job.py`.
+**Test.** `test_verify_gives_a_filter_only_to_the_cohorts_that_had_it` and the next in `tests/pc_relate/test_job.py`.

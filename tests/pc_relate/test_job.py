@@ -493,6 +493,15 @@ def test_verify_gives_a_filter_only_to_the_cohorts_that_had_it(client, tmp_path,
             kinmul.verify(out, first, other, batches=[batch] * grown, maf=0.2, **given)
 
 
+def test_verify_follows_a_filter_that_one_cohort_had_and_then_both(client, tmp_path):
+    people = replace(study(60, 2000), calls=families(60, 2000))
+    first, other = (write(people.take(slice(top, top + 30)), tmp_path / f"{top}.bed") for top in (0, 30))
+    given = {"missing": "pairwise", "maf": 0.1}
+    stored, out = client.upload(first, **given), tmp_path / "t.kin0"
+    kinmul.kinship(stored, other, 0.0442, client=client, align=True, **given).save(out)
+    assert kinmul.verify(out, first, other, align=True, **given).provenance_compared
+
+
 def test_verify_aligns_a_grown_cohort_as_a_whole_only_if_its_job_did(client, tmp_path):
     people, at, given = (
         replace(study(60, 3000), calls=families(60, 3000)),

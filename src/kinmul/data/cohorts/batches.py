@@ -142,7 +142,11 @@ def filters_apart(sides: Sequence[Sequence[Step]]) -> tuple[list[set[str]], set[
         }
 
     together = set.intersection(*(since(steps, APPEND, "stored") for steps in sides))
-    return [since(steps, APPEND) - together for steps in sides], together
+    own = []
+    for steps in sides:
+        opened = max((at for at, step in enumerate(steps) if step.step in (APPEND, "stored")), default=-1)
+        own.append(since(steps[: opened + 1], APPEND) | since(steps, APPEND) - together)
+    return own, together
 
 
 def only_filters(reading: Reading, options: Collection[str]) -> Reading:
