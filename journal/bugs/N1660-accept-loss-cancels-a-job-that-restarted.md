@@ -13,3 +13,5 @@ Restarting every unfinished job would have needed no note, but would compute aga
 **Cost.** One query in each pass of the collector that has work, and one more PUT for such a job. If it is cancelled before its new attempt has stored anything, `accept-loss` lets it run, as it does any job whose cancellation left no trace in the store.
 
 **Test.** The last two in `tests/backup/test_going_back.py`, on a real ledger and store, without a coordinator.
+
+**Repeats.** The finder's script passes on a real cluster. The tests passed 3 of 3 runs, one of them on two cores.

@@ -15,3 +15,5 @@ Adding a constant would not do, since the same snapshot can be restored twice. T
 **Test.** The first two in `tests/backup/test_going_back.py`, on a real ledger and store, without a coordinator.
 
 A DELETE that is on its way to the *store* cannot cross a restore, which [refuses a used bucket](../late-deletes.md#restoring).
+
+**Repeats.** After a restore into a real cluster, a DELETE with an earlier key was refused. The tests passed 4 of 4 runs, one of them on two cores.

@@ -17,3 +17,5 @@ Status: open. Found by a testing model.
 **Test.** The last in `tests/store/test_every_order.py` plays this with the real rules, and is expected to fail if C is the keeper.
 
 The test on real nodes had raced with that mark, in all three of its cases. It now ends the ledger first, so that the two disks are current, as it claims. Its order of store nodes, its limits and its assertions are the same.
+
+**Repeats.** The changed test passed 10 of 10 runs, two of them on two cores, mostly on a very busy machine. The file's other tests passed 3 of 3.
