@@ -321,13 +321,37 @@ def test_sites_that_were_filtered_from_inbred_lines_do_not_become_reference(tmp_
         open_inputs(*paths, align=True, absent="ref")
 
 
-@pytest.mark.parametrize(("count", "suffix"), [(600, ".vcf"), (2100, ".bed")])
-def test_a_large_joint_file_is_refused_or_filled_beside_another_ancestry(tmp_path, count, suffix):
+def two_ancestries(count):
+    """A panel, four foreigners, and the sites at which only those have variants."""
     random, ours, foreigners = np.random.default_rng(7), people(count), people(4, seed=2)
     foreign = (random.random(SITES) < 0.3) & (FREQUENCIES < 0.1)
     ours.calls[:, foreign] = 0
     ours.calls[1:, (FREQUENCIES < 0.004) & ~foreign] = 0
     ours.calls[0, (FREQUENCIES < 0.004) & ~foreign] = 1
+    return ours, foreigners, foreign
+
+
+def test_only_its_own_ancestry_joins_a_large_joint_file_unasked(tmp_path):
+    ours, foreigners, foreign = two_ancestries(600)
+    panel = Stored(open_source(write(variant_sites(ours), tmp_path / "panel.bed")))
+    with pytest.raises(Refused, match="as for another ancestry"):
+        panel.append(open_source(write(foreigners, tmp_path / "b.vcf")), align=True)
+    panel.append(open_source(tmp_path / "b.vcf"), align=True, absent="missing")
+    natives = replace(foreigners, calls=foreigners.calls * ~foreign)
+    panel.append(open_source(write(natives, tmp_path / "c.vcf")), align=True)
+
+
+@pytest.mark.parametrize(("count", "absent"), [(600, "ref"), (80, "ref"), (80, None)])
+def test_nor_do_foreigners_join_one_that_is_known_to_lack_sites(tmp_path, count, absent):
+    ours, foreigners, _ = two_ancestries(count)
+    panel = Stored(open_source(write(variant_sites(ours), tmp_path / "panel.vcf"), absent=absent))
+    with pytest.raises(Refused, match="variant sites"):
+        panel.append(open_source(write(foreigners, tmp_path / "b.vcf")), align=True)
+
+
+@pytest.mark.parametrize(("count", "suffix"), [(600, ".vcf"), (2100, ".bed")])
+def test_a_large_joint_file_is_refused_or_filled_beside_another_ancestry(tmp_path, count, suffix):
+    ours, foreigners, foreign = two_ancestries(count)
     panel = write(variant_sites(ours), tmp_path / f"panel{suffix}")
     with pytest.raises(Refused, match="only variant sites"):
         open_inputs(panel, write(foreigners, tmp_path / "b.vcf"), align=True)

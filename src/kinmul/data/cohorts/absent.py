@@ -179,6 +179,13 @@ def settle_sites(
         raise _may_be_cut_out(*sides[doubtful.index(True)][:2], reading)
     if lacking[0] and a_is_fixed:
         _refuse_too_few_sites(a, b, reading)
+    elif a_is_fixed and not a.stands_in and _lacks_foreigners_sites(*sides[0], reading):
+        raise Refused(
+            "bad-input",
+            f"{a.name} has only variant sites, and lacks many of those of {b.name}, as for another ancestry; "
+            "compare the two as cohorts of their own with --align --absent ref, or pass --absent missing to "
+            "leave those sites out, which distorts kinships",
+        )
     lacking[0] = not a_is_fixed and (lacking[0] or _lacks_foreigners_sites(*sides[0], reading))
     lacking[1] = lacking[1] or _lacks_foreigners_sites(*sides[1], reading)
     left = _with_absent_sites(a, b, found, reading) if lacking[0] else a
