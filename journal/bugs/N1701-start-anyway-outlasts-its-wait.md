@@ -8,4 +8,4 @@ Status: fixed. Found by a testing model.
 
 **Fix.** A serving node removes it too.
 
-**Test.** `test_a_serving_node_keeps_no_leave_to_start_anyway` in `tests/store/test_replicated.py`.
+**Test.** `test_a_serving_node_keeps_no_leave_to_start_anyway` in `tests/store/test_replicated.py`. It fails without the fix, and passed 10 of 10 repeats.

@@ -23,18 +23,20 @@ def program(cluster):
         yield http
 
 
-def test_a_client_without_a_version_stores_no_cohort(client, tmp_path, monkeypatch):
+def test_a_client_without_a_version_stores_only_bare_arrays(client, tmp_path, monkeypatch):
     data = study(30, 200)
     first, second = (
         write(data.take(rows), tmp_path / f"{rows[0]}.bed") for rows in (range(25), range(25, 30))
     )
     whole = client.upload(first, keep=data.samples[:22])
     monkeypatch.delitem(service._HEADERS, "User-Agent")
+    bare = client.upload(data.calls[:25])
     for store in (
         lambda: client.upload(second),
         lambda: client.upload(first, remove=["s1"]),
         lambda: whole.filter(keep=["s1", "s2"]),
         lambda: client.append(whole, second),
+        lambda: client.append(bare, data.calls[25:]),
     ):
         with pytest.raises(Refused, match="misread genotypes and lists of samples; upgrade it"):
             store()

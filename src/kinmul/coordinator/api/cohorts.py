@@ -172,7 +172,7 @@ async def complete_upload(
     asked = await service.offload.run(
         user.name, len(body), completion.read, body, *shape, user.name, seam_rows
     )
-    earlier_clients.refuse_upload(request, asked.steps)
+    earlier_clients.refuse_upload(request, asked, is_append=bool(upload.base))
     if asked.shared:
         refuse_sharing(upload.borrowed_from)
     if upload.choice and (asked.name or asked.shared):

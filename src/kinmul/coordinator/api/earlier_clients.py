@@ -1,13 +1,12 @@
 """Recognises kinmul's earlier clients, which send no version, and refuses them what they can get wrong.
 
-That leaves them plain products of stored cohorts. They are known by their HTTP library, but some programs of
-the users' own use that too, so each refusal takes a second sign.
+That leaves them plain products of stored cohorts and bare arrays. They are known by their HTTP library, but
+some programs of the users' own use that too, so each refusal takes a second sign.
 """
-
-from collections.abc import Sequence
 
 from fastapi import Request
 
+from kinmul.coordinator.api.completion import CheckedCompletion
 from kinmul.errors import Refused
 from kinmul.protocol import models
 
@@ -22,9 +21,11 @@ def may_misread(request: Request, reducer: str) -> bool:
     return uses_their_library(request) and reducer not in _PLAIN_PRODUCTS
 
 
-def refuse_upload(request: Request, steps: Sequence[str]) -> None:
-    """Only kinmul's clients record the step in which they have opened a cohort."""
-    if not {"read", "stored"}.isdisjoint(steps) and uses_their_library(request):
+def refuse_upload(request: Request, asked: CheckedCompletion, *, is_append: bool) -> None:
+    """Only kinmul's clients record how they have opened a cohort. None misreads a bare array."""
+    if asked.steps == ("read",) and not (asked.is_labelled or is_append):
+        return
+    if not {"read", "stored"}.isdisjoint(asked.steps) and uses_their_library(request):
         raise _refusal("can misread genotypes and lists of samples")
 
 
