@@ -12,6 +12,7 @@ Each refusal takes httpx's own `User-Agent` and a second sign: the recorded step
 
 **What no fix can reach.** Its `verify`, and its `qc` of files, read local files and ask no service, so nothing in a later version can change what they say. The changelog has them run again.
 
-**Cost.** Researchers must upgrade their clients with the service. A program that uses httpx and sends one of those signs must set a `User-Agent`, which the refusal says. A proxy that is written with httpx must pass that header on.
+**Cost.** Researchers must upgrade their clients with the service. A program that uses httpx and sends one of those signs must set a `User-Agent`, which the refusal says.
+At first today's client was refused too, behind a proxy that was written with httpx and dropped `User-Agent`. It now also differs in its `Content-Type`, which a proxy must pass on.
 
 **Test.** `tests/api/test_earlier_clients.py`. Each fails with the fix taken out. The real client of 45c0c932 was refused in the same way.

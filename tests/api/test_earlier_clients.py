@@ -9,6 +9,8 @@ from kinmul import Refused
 from kinmul.client.transport import service
 from tests.genotypes.writers import study, write
 
+EARLIER_HEADERS = {"Content-Type": "application/json"}
+
 
 @pytest.fixture
 def client(cluster):
@@ -29,7 +31,7 @@ def test_a_client_without_a_version_stores_only_bare_arrays(client, tmp_path, mo
         write(data.take(rows), tmp_path / f"{rows[0]}.bed") for rows in (range(25), range(25, 30))
     )
     whole = client.upload(first, keep=data.samples[:22])
-    monkeypatch.delitem(service._HEADERS, "User-Agent")
+    monkeypatch.setattr(service, "_HEADERS", EARLIER_HEADERS)
     bare = client.upload(data.calls[:25])
     for store in (
         lambda: client.upload(second),
@@ -45,7 +47,7 @@ def test_a_client_without_a_version_stores_only_bare_arrays(client, tmp_path, mo
 def test_a_client_without_a_version_gets_only_plain_products(client, program, tmp_path, monkeypatch):
     data = study(60, 500)
     cohort = client.upload(write(data, tmp_path / "a.bed"))
-    monkeypatch.delitem(service._HEADERS, "User-Agent")
+    monkeypatch.setattr(service, "_HEADERS", EARLIER_HEADERS)
     with pytest.raises(Refused, match="wrong results for pca; upgrade it"):
         kinmul.pca(cohort, client=client, pcs=1, train=data.samples[:55])
     assert np.array_equal(client.submit(cohort).result()[:], data.calls.astype(int) @ data.calls.T)
@@ -58,12 +60,20 @@ def test_a_client_without_a_version_saves_no_analysis(client, program, monkeypat
         kinmul.grm(np.pad(calls, ((0, 0), (0, 5))), client),
         kinmul.kinship(calls, client=client, min=0.1),
     ]
-    monkeypatch.delitem(service._HEADERS, "User-Agent")
+    monkeypatch.setattr(service, "_HEADERS", EARLIER_HEADERS)
     for job in (each.outline.job for each in jobs):
         with pytest.raises(Refused, match="can save wrong results"):
             client.job(job).result()
-        assert not program.get(f"/jobs/{job}/manifest", params={"compact": True}).is_success
-        assert program.get(f"/jobs/{job}/manifest").is_success
+        path, compact = f"/jobs/{job}/manifest", {"compact": True}
+        assert not program.get(path, params=compact, headers=EARLIER_HEADERS).is_success
+        assert program.get(path, headers=EARLIER_HEADERS).is_success
+        assert program.get(path, params=compact).is_success
+
+
+def test_todays_client_is_served_behind_a_proxy_that_drops_its_name(client, tmp_path, monkeypatch):
+    monkeypatch.delitem(service._HEADERS, "User-Agent")
+    data = study(30, 200, seed=5)
+    assert client.upload(write(data, tmp_path / "a.bed")).shape == data.calls.shape
 
 
 def test_a_client_without_a_version_calls_no_shared_cohort_private(client, monkeypatch):
@@ -72,7 +82,7 @@ def test_a_client_without_a_version_calls_no_shared_cohort_private(client, monke
     grown = client.append(first, calls[25:])
     client.add_user("earlier-colleague")
     first.share_with("earlier-colleague")
-    monkeypatch.delitem(service._HEADERS, "User-Agent")
+    monkeypatch.setattr(service, "_HEADERS", EARLIER_HEADERS)
     with pytest.raises(Refused, match="would leave other versions of this cohort shared"):
         grown.share(False)
     grown.stop_sharing_with("earlier-colleague")

@@ -33,7 +33,8 @@ Asked = TypeVar("Asked", bound=models.RequestBody)
 TIMEOUT_S = 75.0  # outlasts a failover of the ledger, or the restart of a lone coordinator
 SILENCE_S = 30.0  # a connection that carries nothing for so long is given up
 MIN_HEDGE_DELAY_S = 0.4  # beyond a call's own work; a researcher may be a continent away
-_HEADERS = {"Content-Type": "application/json", "User-Agent": f"kinmul/{version('kinmul')}"}
+# Either tells this client from the earlier ones, and a proxy may replace the second.
+_HEADERS = {"Content-Type": "application/json; charset=utf-8", "User-Agent": f"kinmul/{version('kinmul')}"}
 FAULTY_COORDINATOR = "try again, and tell the operator, since a coordinator's memory may be faulty"
 
 

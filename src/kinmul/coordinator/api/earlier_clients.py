@@ -14,7 +14,9 @@ _PLAIN_PRODUCTS = ("table", "above")
 
 
 def uses_their_library(request: Request) -> bool:
-    return request.headers.get("user-agent", "").startswith("python-httpx/")
+    """They also give every request this very type, even one without a body."""
+    agent, kind = request.headers.get("user-agent", ""), request.headers.get("content-type")
+    return agent.startswith("python-httpx/") and kind == "application/json"
 
 
 def may_misread(request: Request, reducer: str) -> bool:
