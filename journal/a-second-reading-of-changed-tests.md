@@ -35,3 +35,7 @@ A model that had written none of these tests compared them at 0cced22f with 45c0
 | `gateway/test_uploading.py` | **Slightly weaker:** the impostor may also hear a probe of health. It must still hear no body, and now no authorization either. |
 | `scheduling/test_half_alive.py` | Stricter: one limit fell from 120 s to 15, and there are more cases. |
 | `blackbox/trials.py` | As strict. It asks the store over TLS, without verifying it, and still demands the refusal. |
+
+Later, up to fe0e9005: `net/test_http.py` has its plain cases again. In `pc_relate/test_arrays.py` the recorded bits now name the third search, whose bits they are, and the fourth has its own test: as strict. All else only adds tests.
+
+The last change to `api/test_earlier_clients.py` had no second reader. It sends the earlier clients' headers exactly, keeps every refusal, and adds two requests that must be served.
