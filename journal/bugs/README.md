@@ -610,3 +610,4 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1701 | [A late `start-anyway` lets a store node skip its next wait](N1701-start-anyway-outlasts-its-wait.md) | a testing model |
 | N1624 | [Default PC-Relate makes relatives of strangers in a minority that is more diverse than the cohort](N1624-a-diverse-minority-makes-components-of-noise.md) | a testing model |
 | N1608 | [`--absent ref` fills the filtered sites of a joint VCF of two to four people](N1608-absent-ref-fills-a-filtered-trio.md) | a testing model |
+| N1702 | [People of another ancestry who are appended to a large joint file lose their variants](N1702-foreigners-are-appended-to-a-joint-panel.md) | a testing model |
