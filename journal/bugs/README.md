@@ -12,6 +12,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1607 | [Part of a joint file still passes `--align` beside a single inbred line, so NSNP is too low and kinship is off](N1607-part-of-a-joint-file-beside-one-line.md) | simulation |
 | N1625 | [Default PC-Relate can find components of noise in a minority that is both very diverse and inbred](N1625-a-diverse-and-inbred-minority.md) | a testing model |
 | N1609 | [`--absent ref` fills the sites that a filter removed from one person's VCF, or a light one from a few people's, and kinship is too low](N1609-some-filters-leave-no-trace.md) | a testing model |
+| N1626 | [Default PC-Relate can take a few admixed strangers for relatives](N1626-a-few-admixed-people-get-no-component.md) | a testing model |
 | N1081 | [A block of a large table that goes blank under the running ledger is noticed only after some minutes](N1081-a-block-goes-blank-under-the-running-ledger.md) | a testing model |
 | N1662 | [An old ledger can answer if a witness went back with it and two others are away](N1662-a-witness-goes-back-with-the-ledger.md) | a testing model |
 | N1663 | [A read's audit entry can be lost unnoticed if the store and most witnesses were away](N1663-a-read-without-any-witness.md) | a reviewing model |
