@@ -113,7 +113,7 @@ def test_it_ends_with_the_degrees_contaminated_samples_and_swaps(run, cluster):
     lines = [line.split("\t") for line in Path("a.kin0").read_text().splitlines()[1:]]
     review = json.loads(Path("a.kin0.json").read_text())["review"]
     assert review["degrees"] == Counter(line[-1] for line in lines) and "by degree: duplicate 1, " in said
-    assert f"implausibly many relatives (1): s20 ({sum('s20' in line for line in lines)})." in said
+    assert f"more relatives than the others (1): s20 ({sum('s20' in line for line in lines)})." in said
     assert "or identical twins (1): s7 = s8." in said
 
     again = data.take([0, 1, 2, 3])

@@ -223,7 +223,7 @@ def test_kinships_that_a_rare_ancestry_distorts_are_named(client):
     calls = rng.binomial(2, rng.beta(3, 3, (2, 9000)).repeat([100, 2], axis=0))
     with pytest.warns(UserWarning, match="share the ancestry of these: 100, 101"):
         assert not len(related(client, calls).read())
-    assert "KING finds far less related (1): 100 and 101" in str(related(client, calls, pcs=0).review())
+    assert "by over half a degree (1): 100 and 101" in str(related(client, calls, pcs=0).review())
 
 
 @pytest.mark.parametrize(

@@ -5,6 +5,7 @@ import pytest
 
 from kinmul.analyses import review
 from kinmul.analyses.kinship import PAIR
+from kinmul.analyses.pc_relate import ADJUSTED_PAIR
 from kinmul.data.labels import SourceLabels
 
 # nsnp, hethet, ibs0, het1 and het2
@@ -59,3 +60,27 @@ def test_in_a_herd_many_relatives_are_usual_and_lists_are_cut(monkeypatch):
     )
     assert (found.degrees, found.many_relatives) == ({"duplicate": 4950}, [])
     assert len(found.one_person_two_ids) == 30 and "(30 or more)" in str(found)
+
+
+def test_a_sire_is_not_called_contaminated():
+    found = reviewed([SourceLabels()], [(0, calf, CHILD) for calf in range(1, 41)])
+    assert [(each.row, count) for each, count in found.many_relatives] == [(0, 40)]
+    assert "to be expected of a parent of many offspring" in str(found)
+
+
+@pytest.mark.parametrize(
+    ("counts", "kinship", "named"),
+    [
+        (CHILD, 0.25, False),
+        (CHILD, 0.18, False),
+        (CHILD, 0.17, True),
+        (CHILD, 0.36, True),
+        ((9000, 1200, 600, 3000, 3000), 0.06, True),
+        ((9000, 300, 0, 600, 3000), 0.25, False),
+    ],
+    ids=["equal", "within", "too low", "too high", "strangers", "an inbred parent"],
+)
+def test_pc_relates_pairs_are_named_if_king_is_half_a_degree_away(counts, kinship, named):
+    reviewer = review.Reviewer([AB], (2, 2), 0.0442)
+    reviewer.add(np.array([(0, 1, *counts, kinship)], ADJUSTED_PAIR))
+    assert rows(reviewer.review([]).doubted_by_king) == [(0, 1)] * named

@@ -1,5 +1,6 @@
 """What a list of pairs says of a study: its degrees, likely swaps, and the estimates that are doubtful."""
 
+import math
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
@@ -9,20 +10,20 @@ from typing import Protocol
 import numpy as np
 from numpy.typing import NDArray
 
-from kinmul.analyses.kinship import DUPLICATE, PAIR, THIRD_DEGREE, coefficients, degrees
+from kinmul.analyses.kinship import DUPLICATE, THIRD_DEGREE, coefficients, degrees
 from kinmul.data import id_blocks
 from kinmul.data.labels import SourceLabels
 
 LISTED = 10_000  # entries of each list. Identical samples could make millions
 _NAMED = 10  # in a sentence
-# A sample has implausibly many relatives from this number on, if that is also this many times the median of
-# those who have any. journal/quality-control.md has the figures.
+# A sample is named from this number of relatives on, if that is also this many times the median of those who
+# have any. journal/quality-control.md has the figures.
 _MANY, _TIMES_USUAL = 20, 10
 # Between strangers, a kinship or an entry of a matrix scatters by up to 1 / √markers, and seldom by so many
 # times that.
 SCATTERS = 4
 _CALLS_TO_PROJECT = 1000  # with fewer, chance moves a sample further than an Fst of 0.001 does
-_OF_PC_RELATE = 0.6  # where KING gives less than this share of PC-Relate's kinship, their degrees differ
+_HALF_A_DEGREE = math.sqrt(2)  # as a factor, since each degree halves the kinship
 _DEGREES = ("duplicate", "parent-child", "siblings", "second", "third", "unrelated", "unknown")
 
 
@@ -58,8 +59,9 @@ class Review:
         lines = [f"Pairs by degree: {counts}."] if counts else []
         if many := [f"{each.iid} ({count:,})" for each, count in self.many_relatives]:
             lines.append(
-                f"Samples with implausibly many relatives ({_count(many)}): {some_of(many)}. "
-                "Contamination does that, and so does mixed ancestry; see `kinmul qc` and --remove."
+                f"Samples with far more relatives than the others ({_count(many)}): {some_of(many)}. That is "
+                "to be expected of a parent of many offspring, such as a sire. Otherwise the cause may be "
+                "mixed ancestry, or contamination, which `kinmul qc` looks for."
             )
         if same := [" = ".join(_names(*pair)) for pair in self.one_person_two_ids]:
             lines.append(
@@ -72,8 +74,9 @@ class Review:
             )
         if doubted := [" and ".join(_names(*pair)) for pair in self.doubted_by_king]:
             lines.append(
-                f"Pairs that KING finds far less related ({_count(doubted)}): {some_of(doubted)}. They may "
-                "be inbred, differ in ancestry, or share one that the components lack; see --pcs."
+                f"Pairs on which KING disagrees by over half a degree ({_count(doubted)}): "
+                f"{some_of(doubted)}. PC-Relate may be wrong if few training samples share their ancestry. "
+                "KING may be wrong if they are inbred or differ in ancestry."
             )
         return "\n".join(lines)
 
@@ -110,10 +113,7 @@ class Reviewer:
         np.add.at(self._relatives[0], related["row"], 1)
         np.add.at(self._relatives[-1], related["column"], 1)
         if "kinship" in (pairs.dtype.names or ()):
-            own, king = coefficients(related), coefficients(related[list(PAIR.names or ())])
-            doubted = related[
-                np.isfinite(king) & (king < np.minimum(_OF_PC_RELATE * own, own - THIRD_DEGREE))
-            ]
+            doubted = related[king_disagrees(related)]
             self._doubted += doubted[["row", "column"]][: LISTED - len(self._doubted)].tolist()
         alike = ~(values < DUPLICATE)
         for side, axis in (self._sides[0], "row"), (self._sides[-1], "column"):
@@ -201,6 +201,18 @@ class ChanceEntries:
                 f"Most belong to {named}. Keep the markers that nearly all samples have, with --geno."
             )
         return " ".join(sentences)
+
+
+def king_disagrees(pairs: NDArray[np.void]) -> NDArray[np.bool_]:
+    """Whether KING's kinship is over half a degree from PC-Relate's, for pairs that have a degree.
+
+    KING needs no allele frequencies, so a poor model of ancestry does not mislead it. Here it divides by the
+    larger of the two heterozygous counts, which is still right if one of the two samples is inbred.
+    """
+    het1, het2, hethet, ibs0 = (pairs[name].astype(float) for name in ("het1", "het2", "hethet", "ibs0"))
+    king = 0.5 - (4 * ibs0 + het1 + het2 - 2 * hethet) / (4 * np.maximum(het1, het2))
+    own = pairs["kinship"]
+    return np.asarray((king < own / _HALF_A_DEGREE) | (king > own * _HALF_A_DEGREE))
 
 
 def too_few_to_place(calls: NDArray[np.number], markers: int) -> NDArray[np.bool_]:
