@@ -3,6 +3,7 @@
 from importlib import import_module
 from typing import TYPE_CHECKING
 
+from kinmul.builds import __version__ as __version__
 from kinmul.errors import Corrupt, JobFailed, KinmulError, Refused, Unavailable
 
 if TYPE_CHECKING:
@@ -20,7 +21,6 @@ if TYPE_CHECKING:
     from kinmul.client.results.table import Table
     from kinmul.client.verify.verification import Verified, verify
 
-__version__ = "0.2.0"  # raise it for every release, together with the first line of CHANGELOG.md
 __all__ = [
     "Client",
     "Cohort",

@@ -1,15 +1,16 @@
-"""The service refuses what an earlier client gets wrong, and serves other programs that use its library."""
+"""The service refuses kinmul's clients from before 0.3.0, and serves users' own programs."""
 
 import httpx
-import numpy as np
 import pytest
 
-import kinmul
 from kinmul import Refused
 from kinmul.client.transport import service
 from tests.genotypes.writers import study, write
 
-EARLIER_HEADERS = {"Content-Type": "application/json"}
+JSON = {"Content-Type": "application/json"}
+OF_5BE2BACE = {"Content-Type": "application/json; charset=utf-8", "User-Agent": "kinmul/0.2.0"}
+OF_45C0C932 = JSON
+UPGRADE = r"older than 0\.3\.0.*pip install --upgrade"
 
 
 @pytest.fixture
@@ -25,65 +26,48 @@ def program(cluster):
         yield http
 
 
-def test_a_client_without_a_version_stores_only_bare_arrays(client, tmp_path, monkeypatch):
+@pytest.mark.parametrize("headers", [OF_5BE2BACE, OF_45C0C932], ids=["5be2bace", "45c0c932"])
+def test_an_earlier_client_is_told_how_to_upgrade(client, tmp_path, monkeypatch, headers):
     data = study(30, 200)
     first, second = (
         write(data.take(rows), tmp_path / f"{rows[0]}.bed") for rows in (range(25), range(25, 30))
     )
-    whole = client.upload(first, keep=data.samples[:22])
-    monkeypatch.setattr(service, "_HEADERS", EARLIER_HEADERS)
-    bare = client.upload(data.calls[:25])
-    for store in (
+    whole = client.upload(first)
+    job = client.submit(whole)
+    job.wait()
+    monkeypatch.setattr(service, "_HEADERS", headers)
+    for ask in (
         lambda: client.upload(second),
-        lambda: client.upload(first, remove=["s1"]),
+        lambda: client.upload(data.calls),
         lambda: whole.filter(keep=["s1", "s2"]),
         lambda: client.append(whole, second),
-        lambda: client.append(bare, data.calls[25:]),
+        lambda: whole.share(False),
+        lambda: client.submit(whole),
+        lambda: client.job(job.id).result(),
     ):
-        with pytest.raises(Refused, match="misread genotypes and lists of samples; upgrade it"):
-            store()
+        with pytest.raises(Refused, match=UPGRADE):
+            ask()
 
 
-def test_a_client_without_a_version_gets_only_plain_products(client, program, tmp_path, monkeypatch):
-    data = study(60, 500)
-    cohort = client.upload(write(data, tmp_path / "a.bed"))
-    monkeypatch.setattr(service, "_HEADERS", EARLIER_HEADERS)
-    with pytest.raises(Refused, match="wrong results for pca; upgrade it"):
-        kinmul.pca(cohort, client=client, pcs=1, train=data.samples[:55])
-    assert np.array_equal(client.submit(cohort).result()[:], data.calls.astype(int) @ data.calls.T)
-    assert program.post("/jobs", json={"a": cohort.id, "reducer": "kinship", "minimum": 0.1}).is_success
+@pytest.mark.parametrize("agent", ["kinmul/0.3.0", "kinmul/0.10.1", "kinmul/1.0", "kinmul-lab/0.1", "curl/8"])
+def test_a_later_client_and_a_program_with_a_name_may_use_every_option(client, program, agent):
+    cohort = client.upload(study(20, 100).calls)
+    program.headers.update(JSON | {"User-Agent": agent})
+    job = program.post("/jobs", json={"a": cohort.id}, headers=service.new_attempt()).json()["id"]
+    assert program.get(f"/jobs/{job}", params={"wait": 30, "result": True}).is_success
+    client.job(job).wait()
+    assert program.get(f"/jobs/{job}/manifest", params={"compact": True}).is_success
 
 
-def test_a_client_without_a_version_saves_no_analysis(client, program, monkeypatch):
-    calls = np.random.default_rng(0).binomial(2, 0.5, (30, 100))
-    jobs = [
-        kinmul.grm(np.pad(calls, ((0, 0), (0, 5))), client),
-        kinmul.kinship(calls, client=client, min=0.1),
-    ]
-    monkeypatch.setattr(service, "_HEADERS", EARLIER_HEADERS)
-    for job in (each.outline.job for each in jobs):
-        with pytest.raises(Refused, match="can save wrong results"):
-            client.job(job).result()
-        path, compact = f"/jobs/{job}/manifest", {"compact": True}
-        assert not program.get(path, params=compact, headers=EARLIER_HEADERS).is_success
-        assert program.get(path, headers=EARLIER_HEADERS).is_success
-        assert program.get(path, params=compact).is_success
+def test_a_plain_program_without_a_name_is_served(client, program):
+    cohort = client.upload(study(20, 100).calls)
+    program.headers.update(JSON)
+    job = program.post("/jobs", json={"a": cohort.id, "reducer": "kinship", "minimum": 0.1}).json()["id"]
+    client.job(job).wait()
+    assert program.get(f"/jobs/{job}/manifest").is_success
 
 
 def test_todays_client_is_served_behind_a_proxy_that_drops_its_name(client, tmp_path, monkeypatch):
     monkeypatch.delitem(service._HEADERS, "User-Agent")
     data = study(30, 200, seed=5)
     assert client.upload(write(data, tmp_path / "a.bed")).shape == data.calls.shape
-
-
-def test_a_client_without_a_version_calls_no_shared_cohort_private(client, monkeypatch):
-    calls = study(30, 200, seed=3).calls
-    first = client.upload(calls[:25], name="grown-and-shared")
-    grown = client.append(first, calls[25:])
-    client.add_user("earlier-colleague")
-    first.share_with("earlier-colleague")
-    monkeypatch.setattr(service, "_HEADERS", EARLIER_HEADERS)
-    with pytest.raises(Refused, match="would leave other versions of this cohort shared"):
-        grown.share(False)
-    grown.stop_sharing_with("earlier-colleague")
-    grown.share(False)

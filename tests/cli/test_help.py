@@ -25,7 +25,7 @@ def test_the_command_the_package_and_the_changelog_name_the_same_version(capsys)
     _application(COMMANDS)(["--version"], standalone_mode=False)
     changes = (Path(__file__).parents[2] / "CHANGELOG.md").read_text()
     named = (
-        capsys.readouterr().out.strip(),
+        capsys.readouterr().out.partition("+")[0],
         metadata.version("kinmul"),
         re.search(r"\d+\.\d+\.\d+", changes)[0],
     )

@@ -6,8 +6,8 @@ import sys
 import numpy as np
 import pytest
 
-import kinmul
 import tests.cluster
+from kinmul.builds import this_build
 from tests import matrices
 from tests.client.test_alone import ROOT, UV, call
 
@@ -40,7 +40,7 @@ def test_the_main_job_runs(packaged, tmp_path, monkeypatch):
     [package] = venv.glob("lib/*/site-packages/kinmul")
     assert len(list(package.rglob("*.so"))) == (ROOT / "pyproject.toml").read_text().count("ext-modules]]")
     command = venv / "bin/kinmul"
-    assert call(command, "--version").strip() == kinmul.__version__
+    assert call(command, "--version").strip() == this_build()
     np.save("a.npy", a := matrices.cohort(300, 2000, 1))
     np.save("b.npy", b := matrices.cohort(200, 2000, 2))
     monkeypatch.setattr(tests.cluster, "KINMUL", [str(command)])

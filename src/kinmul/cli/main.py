@@ -13,7 +13,7 @@ from typing import Annotated, Any
 
 import typer
 
-from kinmul import __version__
+from kinmul.builds import this_build
 from kinmul.errors import KinmulError, Refused
 
 # Each is a function or a `typer.Typer` in this folder, under the heading that --help shows it with.
@@ -53,7 +53,7 @@ _MALLOC = {-8: 1, -3: 32 << 20, -1: 256 << 20}  # glibc's M_ARENA_MAX, M_MMAP_TH
 
 def _show_version(wanted: bool) -> None:
     if wanted:
-        print(__version__)
+        print(this_build())
         raise typer.Exit
 
 

@@ -10,7 +10,6 @@ import time
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from functools import cache, partial
-from importlib.metadata import version
 from pathlib import Path
 from typing import Any, TypeVar, cast
 from urllib.parse import quote, urlsplit
@@ -19,6 +18,7 @@ from urllib.request import getproxies
 import httpx
 from pydantic import BaseModel, TypeAdapter, ValidationError
 
+from kinmul.builds import __version__
 from kinmul.client.transport.bulk import BulkTransport
 from kinmul.client.transport.lookout import Lookout
 from kinmul.client.transport.proxies import ByEnvironment
@@ -34,7 +34,7 @@ TIMEOUT_S = 75.0  # outlasts a failover of the ledger, or the restart of a lone 
 SILENCE_S = 30.0  # a connection that carries nothing for so long is given up
 MIN_HEDGE_DELAY_S = 0.4  # beyond a call's own work; a researcher may be a continent away
 # Either tells this client from the earlier ones, and a proxy may replace the second.
-_HEADERS = {"Content-Type": "application/json; charset=utf-8", "User-Agent": f"kinmul/{version('kinmul')}"}
+_HEADERS = {"Content-Type": "application/json; charset=utf-8", "User-Agent": f"kinmul/{__version__}"}
 FAULTY_COORDINATOR = "try again, and tell the operator, since a coordinator's memory may be faulty"
 
 

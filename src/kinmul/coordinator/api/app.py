@@ -9,6 +9,7 @@ from fastapi.security import HTTPBearer
 from starlette.exceptions import HTTPException
 
 import kinmul
+from kinmul.builds import this_build
 from kinmul.coordinator.api import (
     access,
     cohorts,
@@ -32,6 +33,7 @@ _PROBLEMS: dict[int | str, dict[str, Any]] = {
 
 
 def create(service: Service) -> FastAPI:
+    this_build()  # now, since an upgrade may replace the files while this process runs
     app = _routed()
     # RequestGate checks the tokens. As a dependency, the scheme would be parsed again for every request.
     app.openapi = cache(lambda: _routed(Depends(HTTPBearer(auto_error=False))).openapi())  # type: ignore[method-assign]

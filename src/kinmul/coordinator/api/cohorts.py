@@ -172,7 +172,7 @@ async def complete_upload(
     asked = await service.offload.run(
         user.name, len(body), completion.read, body, *shape, user.name, seam_rows
     )
-    earlier_clients.refuse_upload(request, asked, is_append=bool(upload.base))
+    earlier_clients.refuse(request, is_like_kinmul=not {"read", "stored"}.isdisjoint(asked.steps))
     if asked.shared:
         refuse_sharing(upload.borrowed_from)
     if upload.choice and (asked.name or asked.shared):
@@ -254,8 +254,7 @@ async def change_cohort(
         refuse_sharing(cohort.borrowed_from)
     if asked.revision not in (None, cohort.revision):
         return await _describe(service, user.name, cohort)
-    if earlier_clients.uses_their_library(request):
-        earlier_clients.refuse_unsharing(asked, await _describe(service, user.name, cohort))
+    earlier_clients.refuse(request, is_like_kinmul=asked.revision is not None)
     change, changed = (asked.name, asked.shared, asked.revision), None
     if await _prepare_change(service, user.name, cohort.facts, asked):
         changed = await service.ledger.cohorts.change(user.name, cohort.facts.id, *change)

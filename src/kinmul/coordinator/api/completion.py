@@ -30,7 +30,6 @@ class CheckedCompletion:
     choice: bytes = b""
     markers_of: str | None = None  # the cohort that has its marker labels, if they were not sent
     steps: tuple[str, ...] = ()  # the names of those in its labels
-    is_labelled: bool = False  # by sample IDs or markers' labels
 
 
 # These mirror `models.Completion`. Pydantic parses a whole document before it validates any of it, so 120 MB
@@ -102,7 +101,6 @@ def read(body: bytes, samples: int, markers: int, user: str = "", seam_rows: int
         choice=asked.choice.encode(),
         markers_of=asked.markers_of,
         steps=tuple(step.step for step in asked.labels.steps),
-        is_labelled=bool(asked.ids or asked.labels.samples or asked.markers_of or packed_markers.digests),
     )
 
 

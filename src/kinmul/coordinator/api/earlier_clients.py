@@ -1,56 +1,43 @@
-"""Recognises kinmul's earlier clients, which send no version, and refuses them what they can get wrong.
+"""Refuses kinmul's clients from before 0.3.0, which guess what absent sites mean and misread some files."""
 
-That leaves them plain products of stored cohorts and bare arrays. They are known by their HTTP library, but
-some programs of the users' own use that too, so each refusal takes a second sign.
-"""
+import re
 
 from fastapi import Request
 
-from kinmul.coordinator.api.completion import CheckedCompletion
 from kinmul.errors import Refused
 from kinmul.protocol import models
 
-_PLAIN_PRODUCTS = ("table", "above")
+EARLIEST = (0, 3)
+_VERSION = re.compile(r"kinmul/(\d{1,9})\.(\d{1,9})")
+_UPGRADE = (
+    "this kinmul is older than 0.3.0 and can misread genotypes, so the service does not answer it. Upgrade "
+    "it with `pip install --upgrade`, followed by the wheel or git URL that your operator gives you, and "
+    "check with `kinmul --version`. Your stored cohorts and results are kept. If this is a program of your "
+    "own, give it a name in the User-Agent header"
+)
 
 
-def uses_their_library(request: Request) -> bool:
-    """They also give every request this very type, even one without a body."""
-    agent, kind = request.headers.get("user-agent", ""), request.headers.get("content-type")
-    return agent.startswith("python-httpx/") and kind == "application/json"
+def refuse(request: Request, *, is_like_kinmul: bool = False) -> None:
+    """Refuses a request from an earlier client.
+
+    The earliest clients send only the name of their HTTP library, as a user's own program may. So it takes a
+    second sign, which is one of kinmul's habits. `is_like_kinmul` says that the request's body shows one.
+    """
+    agent = request.headers.get("user-agent", "")
+    if named := _VERSION.match(agent):
+        is_earlier = (int(named[1]), int(named[2])) < EARLIEST
+    else:
+        is_earlier = _has_their_headers(request, agent) and (is_like_kinmul or _has_their_options(request))
+    if is_earlier:
+        raise Refused("bad-input", _UPGRADE)
 
 
-def may_misread(request: Request, reducer: str) -> bool:
-    return uses_their_library(request) and reducer not in _PLAIN_PRODUCTS
+def _has_their_headers(request: Request, agent: str) -> bool:
+    return agent.startswith("python-httpx/") and request.headers.get("content-type") == "application/json"
 
 
-def refuse_upload(request: Request, asked: CheckedCompletion, *, is_append: bool) -> None:
-    """Only kinmul's clients record how they have opened a cohort. None misreads a bare array."""
-    if asked.steps == ("read",) and not (asked.is_labelled or is_append):
-        return
-    if not {"read", "stored"}.isdisjoint(asked.steps) and uses_their_library(request):
-        raise _refusal("can misread genotypes and lists of samples")
-
-
-def refuse_submission(request: Request, reducer: str, attempt: str | None) -> None:
-    if attempt and may_misread(request, reducer):
-        raise _refusal(f"can give wrong results for {reducer}")
-
-
-def refuse_manifest(request: Request, reducer: str, compact: bool) -> None:
-    if compact and may_misread(request, reducer):
-        raise _refusal(f"can save wrong results for {reducer}")
-
-
-def refuse_unsharing(change: models.CohortChange, cohort: models.CohortInfo) -> None:
-    """They take back only the shares of the version that they see, and then call the cohort private."""
-    unseen = set(cohort.other_versions_shared_with) - {"*"}
-    if change.revision is not None and change.shared is False and unseen:
-        raise _refusal("would leave other versions of this cohort shared")
-
-
-def _refusal(fault: str) -> Refused:
-    return Refused(
-        "bad-input",
-        f"your version of kinmul {fault}; upgrade it, and see CHANGELOG.md. A program of your own must name "
-        "itself in User-Agent",
+def _has_their_options(request: Request) -> bool:
+    """They submit every job, and read every result, with one of these."""
+    return models.ATTEMPT_HEADER in request.headers or bool(
+        request.query_params.keys() & {"compact", "result"}
     )

@@ -30,7 +30,7 @@ from starlette.responses import Response
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from kinmul.config import MIB, Node
-from kinmul.coordinator.api import route_limits
+from kinmul.coordinator.api import earlier_clients, route_limits
 from kinmul.coordinator.api.route_limits import AT_ONCE, BODY_BYTES, Limits, Queue
 from kinmul.coordinator.service import Service
 from kinmul.coordinator.user_limits import Queued, Turn, Turns
@@ -141,6 +141,7 @@ class RequestGate:
             await self._app(scope, receive, send)
             return
         request = Request(scope, receive)
+        earlier_clients.refuse(request)
         servers_reached.set(set())
         read_entries.set(read := set[int]())
         request.state.user = user = await self._user_of(request)

@@ -9,7 +9,6 @@ import msgspec
 from fastapi import APIRouter, Header, Query, Request, Response
 
 from kinmul.coordinator import admission
-from kinmul.coordinator.api import earlier_clients
 from kinmul.coordinator.api.tables import first_reading, prepare_for_manifest
 from kinmul.coordinator.reports import report, reports
 from kinmul.coordinator.service import (
@@ -61,7 +60,6 @@ async def submit(
     none will.
     """
     service, user = service_of(request), caller_of(request)
-    earlier_clients.refuse_submission(request, asked.reducer, attempt)
     async with service.turns.of(user.name):
         if attempt and withdraw:
             await service.ledger.jobs.withdraw(user.name, attempt)
@@ -129,7 +127,6 @@ async def get_job(
     """
     service, whose = service_of(request), whose_jobs(request, everyone)
     job, more = await _awaited(service, whose, job_id, min(wait, models.MAX_WAIT_S), archived), b""
-    result = result and not earlier_clients.may_misread(request, job.plan.reducer.kind)
     if result and whose and job.state == "done" and not job.repairing:
         more = await first_reading(service, whose, job, request.url.hostname)
     body = b"{" + more + report(service, job).model_dump_json().encode()[1:]

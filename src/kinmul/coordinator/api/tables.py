@@ -13,7 +13,6 @@ from isal import isal_zlib
 
 from kinmul.config import MIB
 from kinmul.coordinator import ids
-from kinmul.coordinator.api import earlier_clients
 from kinmul.coordinator.maintenance import examine
 from kinmul.coordinator.results import bundling, manifests
 from kinmul.coordinator.service import Caller, Reference, Served, Service, not_found
@@ -56,7 +55,6 @@ async def get_manifest(
     `omit_id_blocks` those that can be fetched in blocks.
     """
     table = await find_table(service, user.name, job_id, FEW_PACKED_IDS_BYTES if omit_many_ids else None)
-    earlier_clients.refuse_manifest(request, table.plan.reducer.kind, compact)
     lists = {} if omit_id_blocks else ids.lists_of(table)
     if omit_many_ids and (lists or not manifests.has_few_ids(table)):
         table, lists = msgspec.structs.replace(table, row_labels=b"", column_labels=b""), {}

@@ -4,8 +4,8 @@ from typing import Any
 
 import msgspec
 
-import kinmul
 from kinmul.analyses.steps.interface import Analysis
+from kinmul.builds import this_build
 from kinmul.check import thin
 from kinmul.check.freivalds import ERROR_BOUND_LOG2
 from kinmul.data.labels import OF_PANEL, SPREAD
@@ -63,7 +63,7 @@ def provenance(
         "primes": list(plan.primes),
         "check": {"test": "Freivalds", "error_bound_log2": bound, "for_each": unit},
         "rounding": msgspec.to_builtins(plan.rounding),
-        "versions": {"computed": table.version, "served": kinmul.__version__},
+        "versions": {"computed": table.version, "served": this_build()},
         "methods": methods(
             plan, msgspec.structs.replace(a, markers=markers), b, table.version, inputs=_inputs(rows, columns)
         ),
