@@ -10,4 +10,4 @@ Status: fixed. Found by a testing model.
 
 **Test.** `test_an_input_that_the_store_only_declines_to_send_is_not_given_up` in `tests/store/test_giving_up.py`.
 
-**Cost.** On a store that answers 503 for ever for an object that it has lost, the job waits and does not fail.
+**Cost.** On a store that answers 503 for ever for an object that it has lost, the job waits and does not fail. MinIO is such a store, which became [N1960](N1960-minios-rot-is-taken-for-throttling.md).

@@ -1,21 +1,24 @@
 """kinmul on a real MinIO, and what `kinmul doctor` says of one that is set up wrongly."""
 
 import asyncio
+import random
 import re
 
 import httpx
 import pytest
 
 import kinmul
+from kinmul.data.chunks import digest
 from kinmul.errors import Refused
 from kinmul.store import durability, keys
-from kinmul.store.client import Store
+from kinmul.store.client import GivenUp, Store
 from tests import matrices
 from tests.buckets import minio as rig
 from tests.buckets.mock import config_for
 from tests.client.support import run
 from tests.cluster import running
 from tests.store.signed import download_urls, upload_urls
+from tests.waiting import wait_until
 
 
 @pytest.fixture(scope="module")
@@ -93,6 +96,48 @@ def test_a_fault_of_the_bucket_is_named(minio, commands, cause):
     for command in commands:
         minio.mc(*command.split(), f"own/{settings['bucket']}")
     assert cause in said(settings)
+
+
+def rot(file):
+    content = bytearray(file.read_bytes())
+    content[len(content) // 2] ^= 1
+    file.write_bytes(content)
+
+
+@pytest.mark.parametrize(
+    ("size", "file"),
+    [(5000, "xl.meta"), (500_000, "part.1"), (6_000_000, "part.1"), (500_000, "xl.meta")],
+    ids=["inline", "503", "cut short", "500"],
+)
+async def test_a_rotten_tile_is_given_up_without_a_deadline_and_can_be_replaced(minio, size, file):
+    """N1960. MinIO answers differently, depending on where the bit has flipped."""
+    settings, data = minio.bucket(), random.Random(size).randbytes(size)
+    store, key = Store(config_of(settings), deadline_s=3600), keys.table_tile("job", digest(data))
+    await store.put(key, data)
+    rot(next((minio.folder / "data" / settings["bucket"] / key).rglob(file)))
+    async with asyncio.timeout(600):
+        with pytest.raises(GivenUp):
+            await store.get_checked(key, digest(data))
+        with pytest.raises(GivenUp):
+            await store.get_range(key, 0, size)
+    await store.put(key, data, check=True)
+    assert await store.get_checked(key, digest(data)) == data
+
+
+def test_a_table_with_a_rotten_tile_is_computed_again(minio):
+    settings, a = minio.bucket(), matrices.cohort(600, 3000, 1)
+    with running(workers=2, settings=settings) as cluster:
+        client = cluster.connect()
+        job = client.submit(client.upload(a))
+        job.result(timeout=100)
+        run({}, "archive", "--config", cluster.dir / "cluster.toml")
+        tables = minio.folder / "data" / settings["bucket"] / "tables"
+        rot(max(tables.rglob("part.1"), key=lambda file: file.stat().st_size))
+        with pytest.raises(kinmul.Corrupt, match="is being recomputed"):
+            client.job(job.id).result()[:]
+        wait_until(lambda: not client.job(job.id).info.repairing, "the repair")
+        run({}, "archive", "--config", cluster.dir / "cluster.toml")
+        assert (client.job(job.id).result()[:] == matrices.product(a, a)).all()
 
 
 def test_its_quota_is_no_room(minio):

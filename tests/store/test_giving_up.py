@@ -35,6 +35,8 @@ async def store_that_fails(how, where):
             await asyncio.Event().wait()
         if where(key) and how == "no route":
             return web.Response(status=404, text="404 page not found")
+        if where(key) and how in ("SlowDown", "SlowDownRead"):
+            return web.Response(status=503, text=f"<Error><Code>{how}</Code></Error>")
         if where(key):
             return web.Response(status=500 if how == "error" else how)
         if "list-type" in request.query:
@@ -55,7 +57,9 @@ async def store_that_fails(how, where):
 
 
 @pytest.mark.parametrize(
-    ("key", "how"), [(TILE, "error"), (CHUNK, "error"), (CHUNK, "silence")], ids=lambda each: each[:7]
+    ("key", "how"),
+    [(TILE, "error"), (CHUNK, "error"), (CHUNK, "silence"), (CHUNK, "SlowDownRead")],
+    ids=lambda each: each[:7],
 )
 async def test_an_object_that_alone_cannot_be_read_is_corrupt(key, how):
     async def is_given_up():
@@ -76,7 +80,7 @@ async def test_a_proxys_404_says_nothing_about_an_object():
                 await ask(CHUNK)
 
 
-@pytest.mark.parametrize("how", [503, 429, 403, "no route"])
+@pytest.mark.parametrize("how", [503, "SlowDown", 429, 403, "no route"])
 async def test_an_input_that_the_store_only_declines_to_send_is_not_given_up(how):
     async with store_that_fails(how, lambda key: key.startswith("cohorts/")) as config:
         with pytest.raises(Unavailable):
@@ -94,6 +98,23 @@ async def test_nothing_is_given_up_while_a_part_of_the_store_is_away(how):
     async with store_that_fails(how, lambda key: key == CHUNK or key.endswith(tuple("0123"))) as config:
         with pytest.raises(Unavailable):
             await Store(config, deadline_s=1.5).get_chunk(CHUNK, digest(DATA))
+
+
+@pytest.mark.parametrize("key", [TILE, CHUNK], ids=["tile", "input"])
+async def test_nothing_is_given_up_while_minio_lacks_the_drives_of_one_erasure_set(key):
+    async with store_that_fails("SlowDownRead", lambda each: each == key or each[-1] in "0123") as config:
+        with pytest.raises(Unavailable):
+            await Store(config, deadline_s=1.5).get_checked(key, digest(DATA))
+
+
+async def test_a_tile_is_not_given_up_on_the_word_of_one_endpoint_of_two():
+    async with (
+        store_that_fails("error", TILE.__eq__) as failing,
+        store_that_fails("SlowDown", TILE.__eq__) as throttling,
+    ):
+        store = Store(failing, deadline_s=1.5, endpoints=[*failing.store_urls, *throttling.store_urls])
+        with pytest.raises(Unavailable):
+            await store.get_checked(TILE, digest(DATA))
 
 
 async def test_a_tile_that_could_not_be_replaced_is_not_given_up():

@@ -55,7 +55,8 @@ LOOKUPS, LOOKUPS_S = 128, 5.0
 GIVEN_UP_S = 30.0  # for which an input chunk is not tried again, so that its job hears the same from all
 _PROBE = f"{PROBES}health"
 _STATUS = re.compile(r"status code: (\d{3}) ")
-_BROKEN = ("<Code>InternalError<", "500 Internal Server Error", "IncompleteBody")
+# MinIO answers 503 SlowDownRead if it has too few sound parts of an object. Throttling is SlowDown.
+_BROKEN = ("<Code>InternalError<", "500 Internal Server Error", "IncompleteBody", "<Code>SlowDownRead<")
 _TOO_SHORT = ("InvalidRange", "Range Not Satisfiable")
 
 
@@ -87,7 +88,7 @@ class Denied(Refused):
 
 
 class _Broken(TryAgain):
-    """The endpoint reported an internal error, or cut the body short."""
+    """The endpoint tried to send the object and failed: it reported an error, or cut the body short."""
 
 
 class _NotNow(TryAgain):
@@ -281,18 +282,24 @@ class Store:
         return await policy.call(order, send, timeout_s=self._deadline_s + extra_s, silence_s=silence_s)
 
     async def _read_or_give_up(self, key: str, digest: str | None, size: int | None) -> bytes:
-        """A replicated store may fail at an object for a while, or for ever, and does not say which.
+        """Reads an object, and raises `GivenUp` if the store fails at it while it serves other objects.
 
-        So one that has failed for a whole deadline gets a last try, over new connections. It is at fault if
-        that fails too, while the store serves other objects before and after.
+        A replicated store may fail at an object for a while, or for ever, and does not say which. A tile
+        can be computed again, so it is given up as soon as every endpoint has failed at it. Giving up an
+        input fails its job. So an input is tried for a whole deadline, and then once more over new
+        connections, and so is a tile that some endpoint says nothing about.
         """
         failures: set[type[TryAgain]] = set()
+        evidence = _Evidence(self._endpoints, self.serves_others)
 
         async def read(bucket: S3Store, attempt: Attempt) -> bytes:
             try:
                 return await self._read(bucket, attempt, key, digest, size)
             except TryAgain as error:
                 failures.add(type(error))
+                is_broken_tile = isinstance(error, _Broken) and _is_tile(key)
+                if is_broken_tile and await evidence.blames_object(attempt.endpoint):
+                    raise GivenUp(f"the store cannot read {key}, though it serves other objects") from error
                 raise
 
         if time.monotonic() >= self._given_up_until.get(key, 0):
@@ -352,8 +359,31 @@ class Store:
         return data
 
 
+class _Evidence:
+    """Collects the failed reads of one object, to tell a damaged object from a failing store."""
+
+    def __init__(self, endpoints: Sequence[str], serves_others: Callable[[], Awaitable[bool]]) -> None:
+        self._endpoints, self._serves_others = set(endpoints), serves_others
+        self._failed: set[str] = set()  # the endpoints that have failed since the store was last tested
+        self._was_healthy = False  # at that test
+
+    async def blames_object(self, failed_endpoint: str) -> bool:
+        """Records a failure. True once every endpoint has failed between two tests that the store passed."""
+        self._failed.add(failed_endpoint)
+        if self._failed != self._endpoints:
+            return False
+        was_healthy, self._was_healthy = self._was_healthy, False
+        self._was_healthy = await self._serves_others()
+        self._failed.clear()
+        return was_healthy and self._was_healthy
+
+
 def _is_input(key: str) -> bool:
     return key.startswith("cohorts/")
+
+
+def _is_tile(key: str) -> bool:
+    return key.startswith("tables/")
 
 
 async def _from_any_place(key: str, read: Callable[[str], Awaitable[T]]) -> T:
@@ -498,7 +528,7 @@ def _translating(key: str) -> Iterator[None]:
         if "kind: Connect" in text:
             untrusted = "InvalidCertificate" in text
             raise Unreachable("its certificate is not trusted" if untrusted else "no connection") from error
-        if 300 <= status < 500 or status == 503:
-            raise _NotNow(summary) from error
-        broken = any(sign in text for sign in _BROKEN)
-        raise (_Broken if broken else TryAgain)(summary) from error
+        if any(sign in text for sign in _BROKEN):
+            raise _Broken(summary) from error
+        is_declined = 300 <= status < 500 or status == 503
+        raise (_NotNow if is_declined else TryAgain)(summary) from error
