@@ -10,6 +10,11 @@ class Filesystem(NamedTuple):
     kind: str
     options: frozenset[str]
 
+    @property
+    def has_checksums(self) -> bool:
+        """Whether it verifies each block of a file that it reads. ext4 and XFS verify only their metadata."""
+        return self.kind in ("zfs", "btrfs", "bcachefs") and not self.options & {"nodatasum", "nodatacow"}
+
 
 IN_MEMORY = ("tmpfs", "ramfs")
 

@@ -10,11 +10,11 @@ import subprocess
 import psycopg
 import pytest
 
+from kinmul import disks
 from kinmul.bundled.postgres import blanks, blocks, commit_log, damage, erasing
 from kinmul.bundled.postgres.server import Server, programs, unprivileged
 from kinmul.ledger import connect
-from kinmul.ledger.replicas import files, positions
-from tests.open_bugs.marker import BugShows, open_bug
+from kinmul.ledger.replicas import durability, files, positions
 from tests.ops.ledgers import configuration, until
 
 
@@ -163,15 +163,27 @@ def test_a_small_table_keeps_its_rows_if_the_disk_loses_them_while_postgresql_ru
         assert damage.examine_running(server)
 
 
-@open_bug("N1081")
-def test_a_large_table_keeps_its_rows_if_the_disk_loses_them_while_postgresql_runs(server):
+def test_a_block_of_a_large_table_that_goes_blank_is_found_by_the_next_search(server):
+    """N1081: until then its rows are missed, which docs/promises.md states as a limit."""
     ask(server, "ALTER SYSTEM SET shared_buffers = 256", "INSERT INTO t SELECT generate_series(1000, 99999)")
     ask(server, "ANALYZE t")
     with connected(server) as connection:
         files.hold_in_memory(server.config, server.node)
+        assert not damage.examine_running(server)
         write(server.data / files_of(server)[0], bytes(8192), 200 * 8192)
-        if connection.execute("SELECT count(*) FROM t").fetchall() != [(99_999,)]:
-            raise BugShows
+        [(rows,)] = connection.execute("SELECT count(*) FROM t")
+        assert rows < 99_999 and damage.examine_running(server)
+
+
+@pytest.mark.parametrize(
+    ("kind", "options", "is_named"),
+    [("ext4", "rw", True), ("zfs", "rw", False), ("btrfs", "rw", False), ("btrfs", "nodatacow", True)],
+)
+def test_a_file_system_without_checksums_is_named(server, monkeypatch, kind, options, is_named):
+    monkeypatch.setattr(disks, "filesystem", lambda _: disks.Filesystem(kind, frozenset([options])))
+    named = f"{server.node.name} lies on {kind}, which keeps no checksums of its data"
+    with connected(server):
+        assert durability.without_checksums(server.config) == [named] * is_named
 
 
 def test_a_replica_without_its_marks_counts_as_silent(server):

@@ -14,6 +14,7 @@ import numpy as np
 import psutil
 import pytest
 
+from kinmul import disks
 from kinmul.ops import doctor
 from kinmul.ops.configure import with_settings
 from kinmul.supervision.children import alive
@@ -92,6 +93,7 @@ def test_the_doctor_finds_nothing_wrong_until_something_is(cluster):
         done = subprocess.run(argv, capture_output=True, text=True, timeout=120)
         found = {check: told for check, told in json.loads(done.stdout).items() if told}
         assert done.returncode == bool(found)
+        assert ("keeps no checksums" in done.stderr) != disks.filesystem(cluster.dir).has_checksums
         # A scratch folder may well be on a file system that is not durable.
         return {check: told for check, told in found.items() if "not durable" not in told[0]}
 

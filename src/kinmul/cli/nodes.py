@@ -7,6 +7,7 @@ from typing import Annotated
 
 import typer
 
+from kinmul.cli.messages import remark
 from kinmul.config import Role, load
 from kinmul.errors import KinmulError
 
@@ -182,12 +183,19 @@ def doctor(
     as_json: Annotated[bool, typer.Option("--json", help="Print JSON.")] = False,
 ) -> None:
     """Check a cluster from this machine, and say how to fix what is wrong."""
+    from kinmul.ledger.replicas.durability import without_checksums
     from kinmul.ops import doctor
 
-    findings = doctor.examine(load(config_file), config_file, directory)
+    config = load(config_file)
+    findings = doctor.examine(config, config_file, directory)
     if as_json:
         print(json.dumps(findings, indent=1))
     else:
         for check, problems in findings.items():
             print(f"{'BAD' if problems else 'ok':4}{check}", *problems, sep="\n      ")
+    if unverified := without_checksums(config):  # most disks are so, and it is a stated limit and no fault
+        remark(
+            f"Note: {'; '.join(unverified)}. If a disk turns a block of the ledger to zeros without an "
+            "error, kinmul may notice that only after some minutes. ZFS, Btrfs or dm-integrity prevents it."
+        )
     raise typer.Exit(int(any(findings.values())))

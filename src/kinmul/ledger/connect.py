@@ -64,6 +64,11 @@ def dsn_of(config: Config, nodes: tuple[Node, ...]) -> str:
     )
 
 
+def dsn_of_node(config: Config, node: Node) -> str:
+    """A connection string for this node, be it the primary or a standby."""
+    return make_conninfo(dsn_of(config, (node,)), target_session_attrs="any")
+
+
 def addresses(conninfo: str) -> list[dict[str, str]]:
     """The host, hostaddr and port of each server in a connection string, its service file or PGHOST."""
     # Only libpq knows them all. It reads them when it begins to connect, and gives up at the invalid option.

@@ -141,7 +141,7 @@ class Server:
             **_SETTINGS,
             **{name: str(self.directory / name) for name in files},
             **({"ssl": "on"} if tls else {}),
-            durability.FILESYSTEM_SETTING: disks.filesystem(self.directory).kind,
+            **durability.describe_filesystem(self.directory),
         }
 
     def create(self) -> None:

@@ -11,10 +11,11 @@ import psycopg
 from kinmul import disks
 from kinmul.config import Config
 from kinmul.errors import Unavailable
-from kinmul.ledger.connect import is_replicated, short_connection
+from kinmul.ledger.connect import dsn, dsn_of_node, is_replicated, short_connection, with_deadline
 
-# A bundled node puts its file system's type into this setting, since SQL has no way to ask for it.
-FILESYSTEM_SETTING = "kinmul.filesystem"
+# A bundled node describes its file system in these settings, since SQL has no way to ask for it.
+_KIND, _CHECKSUMS = "kinmul.filesystem", "kinmul.filesystem_checksums"
+_DEADLINE_S = 4
 
 _AT_RISK = {
     "fsync": "a power cut can destroy the ledger",
@@ -32,6 +33,30 @@ def problems(config: Config) -> list[str]:
         return [f"the ledger's durability is unknown: {error}"]
 
 
+def describe_filesystem(directory: Path) -> dict[str, str]:
+    """The settings by which a bundled node tells its clients which file system holds this folder."""
+    found = disks.filesystem(directory)
+    return {_KIND: found.kind, _CHECKSUMS: "on" if found.has_checksums else "off"}
+
+
+def without_checksums(config: Config) -> list[str]:
+    """A sentence for each ledger server whose file system is not known to verify the blocks that it reads.
+
+    PostgreSQL takes a block of zeros for an unused one, so only a layer below it can notice at once that a
+    block has gone blank. A server that does not answer is left out, since other checks name it.
+    """
+    servers = {node.name: dsn_of_node(config, node) for node in config.nodes_of("ledger")}
+    sentences = []
+    for name, conninfo in (servers or {"the ledger": dsn(config)}).items():
+        with contextlib.suppress(psycopg.Error), with_deadline(conninfo, _DEADLINE_S) as connection:
+            described = _filesystem_of(connection)
+            if not described[_KIND]:
+                sentences.append(f"kinmul cannot see whether the file system of {name} has checksums")
+            elif described[_CHECKSUMS] != "on":
+                sentences.append(f"{name} lies on {described[_KIND]}, which keeps no checksums of its data")
+    return sentences
+
+
 def _of_settings(connection: psycopg.Connection[Any]) -> Iterator[str]:
     """Goes by the server's defaults, since kinmul turns `synchronous_commit` on for its own transactions."""
     off = {name for (name,) in connection.execute("SELECT name FROM pg_settings WHERE reset_val = 'off'")}
@@ -41,12 +66,19 @@ def _of_settings(connection: psycopg.Connection[Any]) -> Iterator[str]:
 
 
 def _of_disk(connection: psycopg.Connection[Any]) -> Iterator[str]:
-    kind, address = _setting(connection, FILESYSTEM_SETTING), connection.info.hostaddr
-    if not kind and (not address or ipaddress.ip_address(address).is_loopback):
-        with contextlib.suppress(psycopg.errors.InsufficientPrivilege, OSError):
-            kind = disks.filesystem(Path(_setting(connection, "data_directory"))).kind
+    kind = _filesystem_of(connection)[_KIND]
     if kind in disks.IN_MEMORY:
         yield f"the ledger is not durable: it lies on {kind}, which a reboot empties; move it to a disk"
+
+
+def _filesystem_of(connection: psycopg.Connection[Any]) -> dict[str, str]:
+    """Describes the server's file system. The values are empty for an operator's server elsewhere."""
+    described = {name: _setting(connection, name) for name in (_KIND, _CHECKSUMS)}
+    address = connection.info.hostaddr
+    if not described[_KIND] and (not address or ipaddress.ip_address(address).is_loopback):
+        with contextlib.suppress(psycopg.errors.InsufficientPrivilege, OSError):
+            return describe_filesystem(Path(_setting(connection, "data_directory")))
+    return described
 
 
 def _of_standbys(config: Config, connection: psycopg.Connection[Any]) -> Iterator[str]:

@@ -5,7 +5,6 @@ from datetime import datetime
 from typing import NamedTuple
 
 import psycopg
-from psycopg.conninfo import make_conninfo
 
 from kinmul.config import Config, Node
 from kinmul.ledger import connect
@@ -34,7 +33,7 @@ class Files(NamedTuple):
 def ask(config: Config, node: Node) -> Files | None:
     """None if it does not answer."""
     try:
-        with connect.with_deadline(_dsn(config, node), 3) as connection:
+        with connect.with_deadline(connect.dsn_of_node(config, node), 3) as connection:
             [(failures, started_at)] = connection.execute(_STATE)
             [(tables,)] = connection.execute(TABLES)
     except psycopg.Error:
@@ -44,12 +43,11 @@ def ask(config: Config, node: Node) -> Files | None:
 
 def hold_in_memory(config: Config, node: Node) -> None:
     """Has PostgreSQL read its small tables now, so that it meets no block that the disk loses later."""
-    with contextlib.suppress(psycopg.Error), connect.with_deadline(_dsn(config, node), 10) as connection:
+    with (
+        contextlib.suppress(psycopg.Error),
+        connect.with_deadline(connect.dsn_of_node(config, node), 10) as connection,
+    ):
         connection.execute("SET enable_indexonlyscan = off; SET max_parallel_workers_per_gather = 0")
         for (table,) in connection.execute(_SMALL_TABLES).fetchall():
             with contextlib.suppress(psycopg.errors.LockNotAvailable):
                 connection.execute(f"LOCK {table} IN ACCESS SHARE MODE NOWAIT; SELECT count(*) FROM {table}")
-
-
-def _dsn(config: Config, node: Node) -> str:
-    return make_conninfo(connect.dsn_of(config, (node,)), target_session_attrs="any")

@@ -48,7 +48,7 @@ async def _send_to(config: Config, node: Node) -> None:
 
 def heard(config: Config, node: Node, within_s: float) -> bool | None:
     """Whether any coordinator has lately reached that node. None if the node does not answer."""
-    dsn = make_conninfo(connect.dsn_of(config, (node,)), target_session_attrs="any")
+    dsn = connect.dsn_of_node(config, node)
     with contextlib.suppress(psycopg.Error), connect.with_deadline(dsn, 3) as connection:
         [(found,)] = connection.execute(_HEARD, [_NAME, within_s])
         return bool(found)

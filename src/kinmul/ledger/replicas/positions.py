@@ -140,7 +140,7 @@ def size(config: Config, primary: Node) -> int | None:
 
 def marks(config: Config, node: Node) -> MarksOf | None:
     """None if the replica does not answer, or its disk has lost them."""
-    dsn = make_conninfo(connect.dsn_of(config, (node,)), target_session_attrs="any")
+    dsn = connect.dsn_of_node(config, node)
     found = MarksOf()
     try:
         with connect.with_deadline(dsn, 3) as connection:
