@@ -1,6 +1,7 @@
 """Data goes to stdout; progress and remarks go to stderr."""
 
 import time
+import warnings
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
@@ -80,6 +81,16 @@ class Terminal(Monitor):
 
     def note(self, text: str) -> None:
         remark(f"Note: {text}")
+
+
+@contextmanager
+def showing_warnings() -> Iterator[None]:
+    """Prints the client's warnings as notes at the end, where they break into no progress bar."""
+    with warnings.catch_warnings(record=True) as caught:
+        warnings.simplefilter("always", UserWarning)
+        yield
+    for each in caught:
+        Terminal().note(str(each.message))
 
 
 def follow(job: Job[StoredResult], *, archived: bool = False) -> None:

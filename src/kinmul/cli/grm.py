@@ -7,7 +7,7 @@ import typer
 
 from kinmul.analyses.grm import Method
 from kinmul.cli import options, relating
-from kinmul.cli.display import Terminal, bar, confirm, follow
+from kinmul.cli.display import Terminal, bar, confirm, follow, showing_warnings
 from kinmul.cli.jobs import check_detaching, show_detached, show_dry_run
 from kinmul.client.connection import connect
 from kinmul.client.export.destinations import check_apart
@@ -88,20 +88,14 @@ def download_matrix(
     job: Job[RelationshipMatrix | SparseRelationshipMatrix], prefix: Path, format: Format, json: bool
 ) -> None:
     follow(job)
-    matrix, caution = job.result(), ""
+    matrix = job.result()
     paths = matrices.files(
         prefix,
         sparse=isinstance(matrix, SparseRelationshipMatrix),
         format=format,
         method=matrices.method_of(matrix),
     )
-    with bar(f"fetch {paths[0].name}") as progress:
-        if isinstance(matrix, SparseRelationshipMatrix):
-            caution = matrix._save(prefix, format, progress)
-        else:
-            matrix.save(prefix, format=format, progress=progress)
-    if caution:
-        Terminal().note(caution)
-    statement = matrices.statement(matrix)
-    answer = {**job.info.model_dump(), "out": paths, "matrix": statement}
-    confirm(f"Wrote {', '.join(map(str, paths))}.\n{statement}", answer, json)
+    with showing_warnings(), bar(f"fetch {paths[0].name}") as progress:
+        matrix.save(prefix, format=format, progress=progress)
+    answer = {**job.info.model_dump(), "out": paths, "matrix": matrices.statement(matrix)}
+    confirm(f"Wrote {', '.join(map(str, paths))}.\n{matrix.describe()}", answer, json)

@@ -1,15 +1,13 @@
 """`kinmul pca` finds principal components, and `kinmul project` places other samples on them."""
 
-import warnings
 from pathlib import Path
 from typing import Annotated, Literal
 
-import msgspec
 import typer
 
-from kinmul.analyses.steps.pca import COMPONENTS, PASSES, Pca
+from kinmul.analyses.steps.pca import COMPONENTS, PASSES
 from kinmul.cli import options
-from kinmul.cli.display import Terminal, confirm, follow, spinner
+from kinmul.cli.display import Terminal, confirm, follow, showing_warnings, spinner
 from kinmul.cli.jobs import show_dry_run
 from kinmul.client.connection import connect
 from kinmul.client.export import eigenvec
@@ -20,7 +18,6 @@ from kinmul.client.requests import Computing, PreparedJob
 from kinmul.client.results.components import Components, Scores
 from kinmul.data.cohorts.patterns import in_pattern_order
 from kinmul.data.cohorts.reading import Reading
-from kinmul.planning.plan import Plan
 
 _FILES = typer.Argument(help="A genotype file, one for each chromosome, or a stored cohort.")
 _OUT = typer.Option("--out", "-o", metavar="PREFIX", help="Write PREFIX.eigenvec, .eigenval and .loadings.")
@@ -101,34 +98,21 @@ def project(
 def download_components(job: Job[Scores], prefix: Path, json: bool) -> None:
     follow(job)
     result = job.result()
-    with spinner(f"fetch {prefix.name}"), warnings.catch_warnings(record=True) as notes:
+    with showing_warnings(), spinner(f"fetch {prefix.name}"):
         paths = result.save(prefix)
-    for note in notes:
-        Terminal().note(str(note.message))
-    said = f"Wrote {', '.join(map(str, paths))}: {result.shape[0]:,} samples on {result.shape[1]} components."
+    said = f"Wrote {', '.join(map(str, paths))}: {result.describe()}"
     answer = {**job.info.model_dump(), "out": paths}
     if isinstance(result, Components):
         answer |= {
             "passes": result.passes,
             "residual": float(result.residuals.max()),
-            "is_exact": _is_exact(result),
+            "is_exact": result.is_exact,
         }
         said += (
             f"\n{int(result.trained.sum()):,} samples trained. The components converged in {result.passes} "
             f"passes, and their largest relative residual is {answer['residual']:.1e}."
         )
-        if not answer["is_exact"]:
-            said += (
-                "\nEach pair's number of markers was taken from the two call rates, so they may differ from "
-                "those of plink2's exact --pca by over 1e-4."
-            )
     confirm(said, answer, json)
-
-
-def _is_exact(result: Components) -> bool:
-    """Whether its matrix is plink2's own."""
-    plan = msgspec.convert(result.provenance["plan"], Plan)
-    return not plan.a.missing or (isinstance(plan.reducer, Pca) and plan.reducer.counts_pairs(plan.a.samples))
 
 
 def _check_out(out: Path | None, dry_run: bool, inputs: list[object], *, with_loadings: bool) -> None:

@@ -22,7 +22,7 @@ from kinmul.client.export.eigenvec import Loadings
 from kinmul.client.tiles.stored import StoredResult
 from kinmul.data.cohorts.source import Source
 from kinmul.errors import Corrupt, Refused
-from kinmul.planning.plan import CohortFacts
+from kinmul.planning.plan import CohortFacts, Plan
 from kinmul.protocol import models, numbers
 
 if TYPE_CHECKING:
@@ -54,6 +54,10 @@ class Scores(StoredResult):
         """Samples by components, in the cohort's order. A sample without any call has NaN."""
         return self._answer.by_sample[:, 1 : 1 + self.shape[1]]
 
+    def describe(self) -> str:
+        """Says how many samples and components there are."""
+        return f"{self.shape[0]:,} samples on {self.shape[1]} components."
+
     def to_pandas(self) -> "pandas.DataFrame":
         """The columns of an .eigenvec file. It needs pandas."""
         import pandas
@@ -65,12 +69,13 @@ class Scores(StoredResult):
         """Writes PREFIX.eigenvec, and its provenance to PREFIX.eigenvec.json. Returns the paths."""
         paths = eigenvec.files(Path(prefix), with_loadings=False)
         eigenvec.save(paths, self._ids(), self.scores, {"provenance": self.provenance})
+        self._warn()
         return paths
 
-    def _warn_of_few_calls(self, rates: Floats) -> None:
+    def _few_calls(self, rates: Floats) -> list[str]:
         calls = np.rint(rates.astype(float) * self.outline.markers).astype(np.int64)
-        if caution := describe_few_calls(self.ids[0], calls, self.outline.markers):
-            warnings.warn(caution, stacklevel=3)
+        caution = describe_few_calls(self.ids[0], calls, self.outline.markers)
+        return [caution] if caution else []
 
     def _ids(self) -> dict[str, list[str]]:
         ids = self.identities(columns=[])[0]
@@ -97,10 +102,8 @@ class Projections(Scores):
         """The share of the markers at which each sample has a call."""
         return self._answer.by_sample[:, 0]
 
-    def save(self, prefix: str | os.PathLike[str]) -> list[Path]:
-        """Writes PREFIX.eigenvec, and its provenance to PREFIX.eigenvec.json. Returns the paths."""
-        self._warn_of_few_calls(self.call_rates)
-        return super().save(prefix)
+    def _warnings_of_entries(self) -> list[str]:
+        return self._few_calls(self.call_rates)
 
 
 class Components(Scores):
@@ -124,6 +127,12 @@ class Components(Scores):
         return int(self._answer.summary[1, 0])
 
     @property
+    def is_exact(self) -> bool:
+        """Whether they are those of plink2's own matrix. With `approx` and missing calls they may not be."""
+        plan = msgspec.convert(self.provenance["plan"], Plan)
+        return not plan.a.missing or cast(Pca, plan.reducer).counts_pairs(plan.a.samples)
+
+    @property
     def trained(self) -> NDArray[np.bool_]:
         """Whether each sample defines the components. The others were projected onto them."""
         return self._answer.by_sample[:, 0] > 0
@@ -141,8 +150,6 @@ class Components(Scores):
     def save(self, prefix: str | os.PathLike[str]) -> list[Path]:
         """Writes PREFIX.eigenvec, .eigenval, .loadings and .eigenvec.json. Returns the paths."""
         paths = eigenvec.files(Path(prefix), with_loadings=True)
-        marks, has_calls = np.abs(self._answer.by_sample[:, 0]), ~np.isnan(self.scores[:, 0])
-        self._warn_of_few_calls(np.where(marks > 0, marks, has_calls))
         notes = {
             "training_samples": int(self.trained.sum()),
             "passes": self.passes,
@@ -150,7 +157,21 @@ class Components(Scores):
             "provenance": self.provenance,
         }
         eigenvec.save(paths, self._ids(), self.scores, notes, (self.eigenvalues, self._labelled_loadings()))
+        self._warn()
         return paths
+
+    def _warnings_of_inputs(self) -> list[str]:
+        found = super()._warnings_of_inputs()
+        if not self.is_exact:
+            found.append(
+                "Each pair's number of markers was taken from the two call rates, so the components may "
+                "differ from those of plink2's exact --pca by over 1e-4."
+            )
+        return found
+
+    def _warnings_of_entries(self) -> list[str]:
+        marks, has_calls = np.abs(self._answer.by_sample[:, 0]), ~np.isnan(self.scores[:, 0])
+        return self._few_calls(np.where(marks > 0, marks, has_calls))
 
     def _require_as_asked(self, asked: models.Submission) -> None:
         """One coordinator has turned the request into the plan."""

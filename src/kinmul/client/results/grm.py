@@ -4,6 +4,7 @@ import json
 import os
 import re
 import warnings
+from collections import deque
 from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
@@ -62,6 +63,10 @@ class RelationshipMatrix(TiledMatrix[np.float64]):
         """The sample IDs, if the cohort's files had any."""
         return self.row_samples
 
+    def describe(self) -> str:
+        """Says which matrix this is, since they are easily mistaken for each other."""
+        return statement(self)
+
     def to_numpy(self) -> NDArray[np.float64]:
         """Downloads the whole matrix."""
         return self[:]
@@ -102,6 +107,7 @@ class RelationshipMatrix(TiledMatrix[np.float64]):
                 self._write_triangles(drafts, progress)
             else:
                 caution = _write_sparse(self, drafts, format, sparse, self._reaching(sparse, progress))
+        self._warn()
         if caution:
             warnings.warn(caution, stacklevel=2)
 
@@ -153,6 +159,8 @@ class RelationshipMatrix(TiledMatrix[np.float64]):
 class SparseRelationshipMatrix(StoredResult):
     """The diagonal of a relationship matrix and its entries that reach a cutoff. No others were stored."""
 
+    _entry_warnings: list[str] | None = None  # once all entries have been seen
+
     def __repr__(self) -> str:
         return f"<kinmul.SparseRelationshipMatrix of job {self.outline.job}: {self.shape[0]:,} samples>"
 
@@ -163,6 +171,10 @@ class SparseRelationshipMatrix(StoredResult):
     def samples(self) -> list[str] | None:
         """The sample IDs, if the cohort's files had any."""
         return self.row_samples
+
+    def describe(self) -> str:
+        """Says which matrix this is, since they are easily mistaken for each other."""
+        return f"{statement(self)} It has the diagonal, and the entries from {self.outline.minimum:g} up."
 
     def read(self, progress: Progress | None = None) -> NDArray[np.void]:
         """Downloads (row, column, markers, value) records with row ≥ column, ordered by row and column.
@@ -188,17 +200,21 @@ class SparseRelationshipMatrix(StoredResult):
             format: "saige" writes PREFIX.grm.mtx and .grm.mtx.sampleIDs.txt in place of the first.
             progress: Is called with the number of tiles read, and their total.
         """
-        if caution := self._save(prefix, format, progress):
-            warnings.warn(caution, stacklevel=2)
-
-    def _save(self, prefix: str | os.PathLike[str], format: Format, progress: Progress | None) -> str:
-        """Returns what the user should know of the entries, if anything."""
         paths = files(Path(prefix), sparse=True, format=format, method=method_of(self))
         with _drafts(self, paths, format, self.outline.minimum) as drafts:
             caution = _write_sparse(self, drafts, format, self.outline.minimum or 0, self._bands(progress))
             if pcs.has_model(self):
                 pcs.write(self, drafts[-1])
-        return caution
+        self._entry_warnings = [caution] if caution else []
+        self._warn()
+
+    def _warnings_of_entries(self) -> list[str]:
+        if self._entry_warnings is None:
+            chance = ChanceEntries(self.shape[0], _markers(self), self.outline.minimum or 0)
+            deque(chance.watch(self._bands(None)), maxlen=0)
+            caution = chance.describe(self.ids[0])
+            self._entry_warnings = [caution] if caution else []
+        return self._entry_warnings
 
     def _bands(self, progress: Progress | None) -> Iterator[NDArray[np.void]]:
         if self._is_small:

@@ -4,6 +4,7 @@ import base64
 import contextlib
 import math
 import time
+import warnings
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import cached_property
@@ -175,6 +176,33 @@ class StoredResult(Described):
     def manifest(self) -> models.Manifest:
         """The whole manifest, with the digest of each tile that is not empty. No read needs it."""
         return manifests.fetch_whole(self._service, self.outline.job)
+
+    def describe(self) -> str:
+        """Says what this result is, as the command and the web page do."""
+        return ""
+
+    def warnings(self) -> list[str]:
+        """Lists what you should know before you use this result, as the command and the web page do.
+
+        It may download the result.
+        """
+        return [*self._warnings_of_inputs(), *self._warnings_of_entries()]
+
+    def _warnings_of_inputs(self) -> list[str]:
+        """The warnings that follow from the manifest."""
+        return []
+
+    def _warnings_of_entries(self) -> list[str]:
+        """The warnings for which tiles must be read.
+
+        A coordinator calls both methods for the web page, with the tiles in its memory and no `_service`.
+        """
+        return []
+
+    def _warn(self) -> None:
+        """Gives the warnings to the caller of `save`."""
+        for text in self.warnings():
+            warnings.warn(text, stacklevel=3)
 
     def each_tile(
         self, numbers: Sequence[int], use: Callable[[int, bytes], R], progress: Progress | None = None
