@@ -1,5 +1,6 @@
-"""What a file needs in order to survive a power cut."""
+"""Files on disks and in memory: syncing them, and asking what holds them."""
 
+import ctypes
 import os
 import sys
 from pathlib import Path
@@ -17,6 +18,7 @@ class Filesystem(NamedTuple):
 
 
 IN_MEMORY = ("tmpfs", "ramfs")
+_MFD_CLOEXEC = 1
 
 
 def sync(*paths: Path) -> None:
@@ -31,6 +33,18 @@ def sync(*paths: Path) -> None:
             os.fsync(descriptor)
         finally:
             os.close(descriptor)
+
+
+def memory_file(content: bytes = b"") -> int:
+    """Opens a nameless file that touches no disk, and returns its descriptor. Linux only.
+
+    It calls the C library itself, since conda-forge builds Python without `os.memfd_create`.
+    """
+    descriptor: int = ctypes.CDLL(None, use_errno=True).memfd_create(b"kinmul", _MFD_CLOEXEC)
+    if descriptor < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    os.write(descriptor, content)
+    return descriptor
 
 
 def filesystem(path: Path) -> Filesystem:

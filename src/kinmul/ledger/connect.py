@@ -13,6 +13,7 @@ from psycopg.conninfo import make_conninfo
 from psycopg.errors import Diagnostic
 from psycopg.pq.abc import PGresult
 
+from kinmul import disks
 from kinmul.config import Config, Node
 from kinmul.errors import Unavailable
 from kinmul.ledger import session
@@ -215,6 +216,4 @@ def _require_waited(config: Config, waited: bool, notices: list[str | None]) -> 
 @cache
 def _as_file(authority: str) -> str:
     """libpq reads certificates only from files. No cleaner of /tmp can take this one away."""
-    descriptor = os.memfd_create("authority")
-    os.write(descriptor, authority.encode())
-    return f"/proc/self/fd/{descriptor}"
+    return f"/proc/self/fd/{disks.memory_file(authority.encode())}"

@@ -4,10 +4,10 @@ Ray, the workers and the bundled store always use it. In a cluster that has no a
 issues itself a certificate from a key that the nodes share, so there is nothing to hand out.
 """
 
-import os
 import ssl
 from functools import cache
 
+from kinmul import disks
 from kinmul.config import Config, Tls
 
 
@@ -69,7 +69,5 @@ def _mutual(side: ssl._SSLMethod, tls: Tls) -> ssl.SSLContext:
 
 def _present(context: ssl.SSLContext, tls: Tls) -> None:
     """`ssl` loads keys only from files. This one never touches a disk."""
-    with open(os.memfd_create("certificate"), "w") as file:
-        file.write(tls.key + tls.certificate)
-        file.flush()
+    with open(disks.memory_file((tls.key + tls.certificate).encode())) as file:
         context.load_cert_chain(f"/proc/self/fd/{file.fileno()}")

@@ -20,6 +20,7 @@ import uuid
 from collections.abc import Callable
 from pathlib import Path
 
+from kinmul import disks
 from kinmul.config import GIB, MIB, Config, Node
 from kinmul.net import tls
 from kinmul.supervision.children import Child, Children, NodeFailed, tail
@@ -232,7 +233,7 @@ class Ceph:
 
     def output_of(self, argv: list[str], timeout_s: float) -> bytes:
         """It is kept in memory, since logs are cut short and the disk may be full."""
-        with open(os.memfd_create("output"), "rb") as output:
+        with open(disks.memory_file(), "rb") as output:
             redirect = f'exec "$@" >/proc/{os.getpid()}/fd/{output.fileno()}'
             self.run(["sh", "-c", redirect, "sh", *argv], timeout_s=timeout_s)
             return output.read()

@@ -1,6 +1,6 @@
 """Opening and reading a file only if that needs no disk, so that an event loop may do it.
 
-Both raise `BlockingIOError` otherwise, also where the kernel or the filesystem cannot tell.
+Both raise `BlockingIOError` otherwise, also where the kernel, the filesystem or Python cannot tell.
 """
 
 import ctypes
@@ -22,6 +22,8 @@ def open_file(path: str) -> int:
 
 
 def read(descriptor: int, size: int, offset: int) -> bytearray:
+    if not hasattr(os, "RWF_NOWAIT"):  # conda-forge builds Python without it
+        raise BlockingIOError
     try:
         if os.preadv(descriptor, [data := bytearray(size)], offset, os.RWF_NOWAIT) == size:
             return data

@@ -19,6 +19,7 @@ from typing import TypeVar
 
 import msgspec
 
+from kinmul import disks
 from kinmul.bundled.folder import server
 from kinmul.bundled.folder.layout import Layout
 from kinmul.bundled.folder.objects import Objects
@@ -109,7 +110,7 @@ class _Node:
             secret_key=config.secrets.store_secret_key,
             certificate=own.certificate + own.key,
         )
-        private, started = server.in_memory(msgspec.json.encode(settings)), []
+        private, started = disks.memory_file(msgspec.json.encode(settings)), []
         for each in sockets:
             with each:
                 inherited = [private, each.fileno(), self._tally.descriptor]

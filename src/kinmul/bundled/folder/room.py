@@ -8,6 +8,7 @@ import shutil
 from collections.abc import Iterator
 from pathlib import Path
 
+from kinmul import disks
 from kinmul.config import GIB, MIB
 
 MARGIN = 0.02  # of the store, for what is written between two measurements
@@ -17,7 +18,7 @@ class Tally:
     """The bytes in the objects' files, and the lock under which names change. Both live in shared memory."""
 
     def __init__(self, descriptor: int | None = None) -> None:
-        self.descriptor = os.memfd_create("tally") if descriptor is None else descriptor
+        self.descriptor = disks.memory_file() if descriptor is None else descriptor
 
     @contextlib.contextmanager
     def locked(self) -> Iterator[None]:

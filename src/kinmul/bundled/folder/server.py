@@ -1,7 +1,6 @@
 """One of the processes that serve the folder. It inherits its socket, its tally and its settings."""
 
 import logging
-import os
 import socket
 import ssl
 import sys
@@ -12,6 +11,7 @@ import uvloop
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
+from kinmul import disks
 from kinmul.bundled.folder.access import Access
 from kinmul.bundled.folder.files import PIECE
 from kinmul.bundled.folder.gateway import Gateway
@@ -59,15 +59,9 @@ async def serve(settings: Settings, port: socket.socket, tally: Tally) -> None:
     await gateway.end_silent_exchanges()
 
 
-def in_memory(content: bytes) -> int:
-    """An open file for secrets, which touches no disk, and so works on a full one too."""
-    os.write(descriptor := os.memfd_create("private"), content)
-    return descriptor
-
-
 def _tls(certificate: str) -> ssl.SSLContext:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-    context.load_cert_chain(f"/proc/self/fd/{in_memory(certificate.encode())}")
+    context.load_cert_chain(f"/proc/self/fd/{disks.memory_file(certificate.encode())}")
     return context
 
 
