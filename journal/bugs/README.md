@@ -31,6 +31,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
+| N1961 | [`kinmul up` does not start on conda-forge's Python](N1961-conda-forges-python.md) | a testing model |
 | N1960 | [A rotten object on MinIO is taken for throttling for ever](N1960-minios-rot-is-taken-for-throttling.md) | a testing model |
 | N1081 | [A block of a large table that goes blank under the running ledger is noticed only after some minutes](N1081-a-block-goes-blank-under-the-running-ledger.md) | a testing model |
 | N1345 | [PC-Relate distorts the kinships of people who have markers that nearly all of their ancestry's training samples lack](N1345-markers-that-an-ancestry-lacks.md) | simulation |
