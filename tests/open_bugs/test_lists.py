@@ -1,4 +1,4 @@
-"""The journal, the README and the expected failures agree on which bugs are open."""
+"""The journal's list and the expected failures agree on which bugs are open."""
 
 import re
 from pathlib import Path
@@ -29,8 +29,8 @@ def test_the_journal_lists_the_open_bugs_as_open():
     assert linked(listed.partition("## Settled")[0]) == OPEN
 
 
-def test_each_that_has_been_shown_has_a_line_in_the_readme_and_an_expected_failure():
-    assert linked((ROOT / "README.md").read_text()) >= OPEN
+def test_each_that_has_been_shown_has_an_expected_failure_and_the_readme_links_to_the_list():
+    assert "(journal/bugs/README.md#open)" in (ROOT / "README.md").read_text()
     tests = "".join(path.read_text() for path in ROOT.glob("tests/**/test_*.py"))
     numbers = {name.partition("-")[0] for name in OPEN}
     shown = {number for number in numbers if not number.startswith("R")}
