@@ -34,7 +34,11 @@ export function shareDialog(what, path) {
   const endPublic = async () => call(path, { shared: false, revision: (await call(path)).revision }, "PATCH");
   const line = (who, remark) => {
     const end = who === "*" ? endPublic : () => changeShare("DELETE", who);
-    return html("li", {}, who === "*" ? "Every user of the service" : who, remark, button("Take back", id + who, () => thenList(end)));
+    const takeBack = () => {
+      byId("recipient").focus(); // since this button is about to go
+      thenList(end);
+    };
+    return html("li", {}, who === "*" ? "Every user of the service" : who, remark, button("Take back", id + who, takeBack));
   };
 
   function thenList(act) {

@@ -1,10 +1,19 @@
 // Elements and figures. Text always goes in as text, never as markup, because users choose some of it.
 
+const handlers = new WeakMap(); // of each element, by their names, such as "onclick"
+
+function setHandlers(node, given = {}) {
+  for (const name of Object.keys({ ...handlers.get(node), ...given })) node[name] = given[name] ?? null;
+  handlers.set(node, given);
+}
+
 function fill(node, attributes, children) {
+  const given = {};
   for (const [name, value] of Object.entries(attributes)) {
-    if (typeof value === "function") node[name] = value;
+    if (typeof value === "function") given[name] = value;
     else if (value != null) node.setAttribute(name, value);
   }
+  setHandlers(node, given);
   node.append(...children.flat(2).filter((child) => child || child === 0));
   return node;
 }
@@ -19,7 +28,7 @@ export const legend = (entries) =>
 export const byId = (id) => document.getElementById(id);
 export const failure = (error) => html("p", { class: "error", role: "alert" }, error.message);
 
-// `about` goes into the markup, so that `show` never keeps a button that acts on something else.
+// `about` is the ID of what it acts on.
 export const button = (text, about, onclick) => html("button", { type: "button", "data-about": about, onclick }, text);
 
 export function table(headings, rows) {
@@ -29,10 +38,19 @@ export function table(headings, rows) {
   return html("table", {}, html("thead", {}, head), html("tbody", {}, rows.map(line)));
 }
 
-// Leaves what is unchanged in place, so that selected text, tooltips, focus and a click survive a refresh.
+// A button or a link is the same one only while it has the same purpose. Otherwise it is replaced, so that a press
+// which was aimed at the old one, by mouse or keyboard, does nothing.
+const purposeOf = (node) =>
+  [node.nodeName, node.getAttribute("href"), node.getAttribute("data-about"), node.nodeName === "BUTTON" && node.textContent].join();
+
+// Makes `old` like `fresh` in place, so that selected text, tooltips, focus and a click survive a refresh. An element
+// that is kept always takes over the fresh handlers: its own would act on what was true when it was first drawn.
 function update(old, fresh) {
-  if (old.isEqualNode(fresh)) return;
-  if (!old.cloneNode().isEqualNode(fresh.cloneNode())) return old.replaceWith(fresh);
+  if (!(old instanceof Element && fresh instanceof Element)) return old.isEqualNode(fresh) || old.replaceWith(fresh);
+  if (purposeOf(old) !== purposeOf(fresh)) return old.replaceWith(fresh);
+  for (const name of old.getAttributeNames()) if (!fresh.hasAttribute(name)) old.removeAttribute(name);
+  for (const { name, value } of fresh.attributes) if (old.getAttribute(name) !== value) old.setAttribute(name, value);
+  setHandlers(old, handlers.get(fresh));
   if (old.childNodes.length !== fresh.childNodes.length) return old.replaceChildren(...fresh.childNodes);
   [...fresh.childNodes].forEach((child, nth) => update(old.childNodes[nth], child));
 }
