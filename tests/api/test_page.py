@@ -209,7 +209,7 @@ def test_a_missing_tile_is_an_error_and_not_a_dark_patch(page: Page, cluster: Cl
     [
         ({}, ".heat > canvas"),
         ({"reducer": "kinship"}, ".pairs"),
-        ({"reducer": "grm", "minimum": 0}, "#review"),
+        ({"reducer": "grm", "minimum": 0}, "#entries"),
     ],
 )
 def test_a_damaged_result_shows_once_it_has_been_computed_again(
@@ -224,6 +224,7 @@ def test_a_damaged_result_shows_once_it_has_been_computed_again(
         expect(page.locator("#table .error")).to_contain_text("is being recomputed")
     expect(page.locator(picture)).to_have_count(1)
     expect(page.locator("#table .error")).to_have_count(0)
+    expect(page.locator("#summary .description").first).to_be_visible()
 
 
 def test_a_picture_is_read_again_after_a_failed_request(page: Page, ann: Caller):
@@ -375,9 +376,7 @@ def test_all_pairs_are_searched_and_counted_and_poor_samples_are_named(page: Pag
     for degree, many in pairs["DEGREE"].value_counts().items():
         expect(page.locator(f"#table .legend .{degree}")).to_have_text(re.compile(f"^{many:,} "))
     expect(page.locator(".pairs circle")).to_have_count(5000)
-    expect(page.locator("#poorly-called")).to_contain_text(
-        re.compile(r"york100 \(10 calls.*york159 \(0 calls")
-    )
+    expect(page.locator("#summary")).to_contain_text(re.compile(r"york100 \(10 calls.*york159 \(0 calls"))
     page.get_by_label("Find a sample").fill("york159")
     expect(page.locator(".pairs tbody tr")).to_have_count(159)
     saved = verify_downloads(page, tmp_path, "york.kin0", "york.kin0.json")
@@ -395,7 +394,7 @@ def test_a_job_of_only_the_new_pairs_says_so(page: Page, ann: Caller, tmp_path):
     client.submit_request(models.Submission(a=york.id, reducer="kinship", minimum=0.4, new_from=[15])).wait()
     sign_in(page, ann.token)
     expect(page.locator("#table")).to_contain_text("1 pair with a new sample and a kinship of at least 0.4.")
-    expect(page.locator("#only-new")).to_contain_text("were not computed")
+    expect(page.locator("#summary")).to_contain_text("(the last 5 of 20), and none among the earlier samples")
     expect(page.locator(".title h3")).to_contain_text("only new pairs")
     assert json.loads(download(page, "york.kin0.json").read_text())["only_new_pairs"]
 
@@ -627,6 +626,61 @@ def test_a_search_lists_the_pairs_of_the_very_id_first(page: Page, ann: Caller):
     page.get_by_label("Find a sample").fill("7")
     rows = page.locator(".pairs tbody tr").all_inner_texts()
     assert ["7" in row.split()[:2] for row in rows[:80]] == [True] * 79 + [False]
+
+
+def test_a_search_lists_an_id_before_those_that_differ_only_in_case(page: Page, ann: Caller):
+    names = ["Ab", "AB", "ab", *map(str, range(127))]
+    ann.finish(ann.upload(genotypes(26, 130, 400), labels={"samples": names}), reducer="kinship")
+    sign_in(page, ann.token)
+    page.get_by_label("Find a sample").fill("AB")
+    rows = page.locator(".pairs tbody tr").all_inner_texts()
+    assert ["AB" in row.split()[:2] for row in rows] == [True] * 129 + [False] * 171
+
+
+def test_no_file_of_a_matrix_is_given_if_gcta_would_misread_an_id(page: Page, ann: Caller):
+    names = ["a b", *map(str, range(39))]
+    ann.finish(ann.upload(genotypes(27), name="york", labels={"samples": names}), reducer="grm")
+    sign_in(page, ann.token)
+    for ending in "bin", "N.bin", "id", "json":
+        press(page, f"↓ york.grm.{ending}")
+        expect(page.locator("#downloads .error")).to_contain_text('misread the ID "a b"')
+        page.reload()
+
+
+def test_loadings_come_without_their_cohort_and_are_not_listed_as_genotypes(
+    page: Page, ann: Caller, bob: Caller, tmp_path
+):
+    client = ann.cluster.connect(ann.token)
+    york = client.upload(write_bed(tmp_path / "york.bed", genotypes(28, 40, 400).astype(np.int8)), "york")
+    job = (components := kinmul.pca(york, 2, client)).outline.job
+    kinmul.project(york, components, client)
+    ann.ask("PUT", f"/shares/{job}/{bob.name}")
+    with pytest.warns(match="do not name their markers"):
+        bob.cluster.connect(bob.token).job(job).result().save(tmp_path / "bobs")
+    sign_in(page, bob.token)
+    assert download(page, "york.loadings").read_text() == (tmp_path / "bobs.loadings").read_text()
+    expect(page.locator("#downloads .warning")).to_contain_text("do not name their markers")
+    press(page, "Sign out")
+
+    sign_in(page, ann.token)
+    page.get_by_role("link", name="Cohorts").click()
+    page.get_by_label("Search cohorts").fill(ann.name)
+    expect(page.locator("#cohorts tr:has-text('Not genotypes') button")).to_have_text(["Share", "Delete"])
+    press(page, "New job", "#cohorts")
+    expect(page.locator("[name=a]")).to_have_value(york.id)
+    expect(page.locator("[name=a] option", has_text=ann.name)).to_have_count(1)
+
+
+def test_the_plot_reaches_the_kinship_of_an_inbred_duplicate(page: Page, ann: Caller):
+    draw, client = np.random.default_rng(0), ann.cluster.connect(ann.token)
+    calls = draw.binomial(2, 0.5, (60, 4000)).astype(np.int8)
+    calls[:2] = 2 * draw.integers(2, size=4000)
+    options = {"method": "pc-relate", "pcs": draw.normal(size=(60, 1)), "train": np.arange(60) > 1}
+    pairs = kinmul.kinship(calls, min=0.2, client=client, **options)
+    assert pairs.read()["kinship"].max() > 0.9
+    sign_in(page, ann.token)
+    expect(page.locator("#job h3")).to_have_text(re.compile(r"^PC-Relate kinship of \S+$"))
+    assert page.locator(".pairs circle").evaluate("dot => dot.cy.baseVal.value") > 8
 
 
 def test_odd_tokens_and_addresses_are_not_blamed_on_the_coordinator(page: Page, ann: Caller):

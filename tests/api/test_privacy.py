@@ -51,6 +51,7 @@ def test_what_is_not_yours_looks_like_what_does_not_exist(admin: Caller, ann: Ca
         (job, "POST", "/jobs/{}/above", {"chunks": [0], "minimum": 0}),
         (job, "GET", "/jobs/{}/pairs", {}),
         (job, "GET", "/jobs/{}/text", {}),
+        (job, "GET", "/jobs/{}/summary", {}),
         (job, "POST", "/jobs/{}/corrupt", {"chunk": 0}),
         (job, "POST", "/jobs/{}/cancel", {}),
         (job, "DELETE", "/jobs/{}", {}),
@@ -358,6 +359,7 @@ def test_a_read_that_cannot_be_logged_is_not_served(cluster: Cluster, ann: Calle
         ("POST", f"/jobs/{job}/above", {"chunks": [0], "minimum": 0}),
         ("GET", f"/jobs/{job}/pairs", {}),
         ("GET", f"/jobs/{job}/text", {}),
+        ("GET", f"/jobs/{job}/summary", {}),
         ("POST", "/jobs", {"a": cohort}),
     ]
     sql(

@@ -755,7 +755,7 @@ def test_no_matrix_is_saved_with_an_id_that_its_reader_would_split(client, tmp_p
 
 def test_the_page_has_the_files_and_the_warnings_of_the_command_line(cluster, client, page, tmp_path):
     def shown(result, stem, ending=""):
-        """Compares all files, and returns what saving them has warned of."""
+        """Compares all files and words, and returns what saving them has warned of."""
         (folder := tmp_path / result.outline.job).mkdir()
         with warnings.catch_warnings(record=True, action="always", category=UserWarning) as said:
             result.save(folder / f"{stem}{ending}")
@@ -765,7 +765,10 @@ def test_the_page_has_the_files_and_the_warnings_of_the_command_line(cluster, cl
         for path in saved:
             read = json.loads if path.suffix == ".json" else bytes.splitlines
             assert read(download(page, path.name).read_bytes()) == read(path.read_bytes()), path.name
-        return [str(each.message) for each in said if each.category is UserWarning]
+        warned = [str(each.message) for each in said if each.category is UserWarning]
+        expect(page.locator("#summary .description")).to_have_text(result.describe().splitlines())
+        expect(page.locator("#summary .warning")).to_have_text(warned)
+        return warned
 
     rng = np.random.default_rng(0)
     calls = rng.binomial(2, rng.beta(3, 3, (2, 9000)).repeat([60, 2], axis=0)).astype(np.uint8)
@@ -782,23 +785,20 @@ def test_the_page_has_the_files_and_the_warnings_of_the_command_line(cluster, cl
         (kinmul.kinship(x, y, 0.0442, **given), "x-y"),
         (kinmul.kinship(x, None, 0.0442, **adjusted), "x-ancestry"),
     ):
-        shown(pairs, stem, ".kin0")
-        sentences = str(pairs.review()).splitlines()[1:]
-        assert len(sentences) > 1
-        expect(page.locator("#review p")).to_have_text(sentences)
+        poor, *others = shown(pairs, stem, ".kin0")
+        assert "too few calls" in poor and others == str(pairs.review()).splitlines()[1:] and len(others) > 1
     for options, stem in (given, "x"), (adjusted, "x-ancestry"):
-        [caution] = shown(kinmul.grm(x, sparse=0.05, **options), stem)
-        expect(page.locator("#review")).to_have_text(caution)
+        assert "too few calls" in shown(kinmul.grm(x, sparse=0.05, **options), stem)[-1]
     for method in "plink2", "vanraden":
         shown(kinmul.grm(x, method=method, **given), "x")
         expect(page.locator(".scale")).to_contain_text("≤ -0.")
-    shown(kinmul.multiply(x, above=9000, **given), "x", ".tsv")
+    shown(large := kinmul.multiply(x, above=9000, **given), "x", ".tsv")
+    expect(page.locator("#entries")).to_have_text(f"{len(large.read()):,} entries.")
     [caution] = shown(components := kinmul.pca(x, 2, train=np.arange(62) > 24, **given), "x")
     assert "(2): s3 (0 calls), s4 (9 calls)" in caution
-    expect(page.locator("#review")).to_have_text(caution)
     expect(page.locator("#table .legend span")).to_have_text(["37 trained", "24 projected"])
     [caution] = shown(kinmul.project(y, tmp_path / components.outline.job / "x", **given), "y-x_loadings")
-    expect(page.locator("#review")).to_have_text(caution)
+    assert "for lack of calls" in caution
 
 
 def test_the_page_counts_the_samples_that_trained_a_model(cluster, page, saved):
@@ -806,6 +806,9 @@ def test_the_page_counts_the_samples_that_trained_a_model(cluster, page, saved):
     fitted = json.loads((saved / "a.kin0.json").read_text())["provenance"]["model"]["steps"][-1]
     page.evaluate("job => location.hash = job", fitted["value"])
     expect(page.locator("#table .legend")).to_contain_text(f"{fitted['samples']} trained")
+    with cluster.connect() as client:
+        [scores, _] = client.job(fitted["value"]).result().save(saved / "ancestry")
+    assert download(page, "a.eigenvec").read_text() == scores.read_text()
 
 
 def test_the_page_lists_the_pairs_and_saves_the_commands_file(cluster, page, saved):

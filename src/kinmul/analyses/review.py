@@ -55,8 +55,16 @@ class Review:
     doubted_by_king: list[tuple[Sample, Sample]] = field(default_factory=list)  # among PC-Relate's pairs
 
     def __str__(self) -> str:
+        return "\n".join(filter(None, [self.describe_degrees(), *self.warnings()]))
+
+    def describe_degrees(self) -> str:
+        """Counts the pairs by degree, in a sentence. It is empty if there is no pair."""
         counts = ", ".join(f"{degree} {count:,}" for degree, count in self.degrees.items())
-        lines = [f"Pairs by degree: {counts}."] if counts else []
+        return counts and f"Pairs by degree: {counts}."
+
+    def warnings(self) -> list[str]:
+        """Has a few sentences for each of the lists that is not empty."""
+        lines = []
         if many := [f"{each.iid} ({count:,})" for each, count in self.many_relatives]:
             lines.append(
                 f"Samples with far more relatives than the others ({_count(many)}): {some_of(many)}. That is "
@@ -78,7 +86,7 @@ class Review:
                 f"{some_of(doubted)}. PC-Relate may be wrong if few training samples share their ancestry. "
                 "KING may be wrong if they are inbred or differ in ancestry."
             )
-        return "\n".join(lines)
+        return lines
 
 
 class Reviewer:

@@ -11,20 +11,11 @@ from kinmul.cli.display import Terminal, bar, confirm, follow
 from kinmul.cli.jobs import check_detaching, show_detached, show_dry_run
 from kinmul.client.connection import connect
 from kinmul.client.export.destinations import check_apart, check_text
-from kinmul.client.export.kin0 import check_unrelated, files_of, save
-from kinmul.client.export.pcs import has_model
+from kinmul.client.export.kin0 import check_unrelated, files_of
 from kinmul.client.job import Job
 from kinmul.client.pc_relate import request_pairs
 from kinmul.client.requests import Computing
-from kinmul.client.results.pairs import (
-    Pairs,
-    describe_new,
-    describe_poorly_called,
-    read_preferred,
-    require_all_pairs,
-    reviewer_of,
-    unrelated_rows,
-)
+from kinmul.client.results.pairs import Pairs, read_preferred, require_all_pairs, unrelated_rows
 from kinmul.data.cohorts.reading import NameList, Reading
 
 _OUT = typer.Option("--out", "-o", help="The .kin0 file to write. Its provenance goes to FILE.json.")
@@ -109,23 +100,13 @@ def download_pairs(
     follow(job)
     pairs = job.result()
     lists = {unrelated: unrelated_rows(pairs, pairs.cutoff(), prefer, Terminal().note)} if unrelated else {}
-    poor = pairs.poorly_called()
     with bar(f"fetch {out.name}") as progress:
-        count, review = save(pairs, pairs.tiles(progress), out, poor, reviewer_of(pairs), lists)
+        count = pairs._save(out, progress, lists)
+    poor, review = pairs.poorly_called(), pairs.review()
     answer = {**job.info.model_dump(), "out": out, "pairs": count, "poorly_called": poor, "review": review}
-    markers = pairs.provenance.get("markers_compared", job.info.markers)
-    told = f"Wrote {out}: {count:,} pairs over {markers:,} markers, "
-    told += (
-        f"by PC-Relate, checked.{relating.describe_model(pairs)}"
-        if has_model(pairs)
-        else "exact and checked."
-    )
-    if pairs.new_from:
-        told += f"\nIt has {describe_new(pairs)}, and none among the earlier samples."
+    told = f"Wrote {out}: {count:,} {pairs.describe()}"
     if unrelated:
         answer["unrelated"] = kept = len(lists[unrelated])
         told += f"\nWrote {unrelated}: {kept:,} of {pairs.shape[0]:,} samples, "
         told += f"with no pair above {pairs.cutoff():g}."
-    if poor:
-        told += f"\n{describe_poorly_called(poor)}"
-    confirm(f"{told}\n{review}".rstrip(), answer, json)
+    confirm("\n".join(filter(None, [told, review.describe_degrees(), *pairs._new_warnings()])), answer, json)

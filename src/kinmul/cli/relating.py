@@ -6,7 +6,6 @@ from typing import Annotated
 import typer
 
 from kinmul.client.pc_relate import Adjusting
-from kinmul.client.tiles.stored import Described
 
 Pcs = Annotated[
     str | None,
@@ -28,12 +27,3 @@ def adjusting(method: str, pcs: str | None, train: Path | None, *, dry_run: bool
             "each job of PC-Relate is planned from the one before", param_hint="--dry-run"
         )
     return Adjusting(method, int(pcs) if pcs and pcs.removeprefix("-").isdecimal() else pcs, train)
-
-
-def describe_model(result: Described) -> str:
-    last = result.provenance["model"]["steps"][-1:]  # a model that was uploaded by hand may have none
-    return "".join(
-        f"\nAncestry was fitted by {step['counts'].get('components')} components among {step['samples']:,} "
-        "training samples."
-        for step in last
-    )

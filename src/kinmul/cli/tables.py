@@ -9,7 +9,7 @@ from kinmul.analyses.kinds import OF_RELATIONSHIPS, OF_SEVERAL_STEPS
 from kinmul.analyses.pc_relate import PAIRS_OF
 from kinmul.cli import options
 from kinmul.cli.arguments import a_and_b
-from kinmul.cli.display import Terminal, bar, confirm, follow
+from kinmul.cli.display import Terminal, bar, confirm, follow, showing_warnings
 from kinmul.cli.grm import download_matrix
 from kinmul.cli.jobs import show_dry_run
 from kinmul.cli.kinship import download_pairs
@@ -162,8 +162,9 @@ def verify(
 def _download(job: Job[Table | SparseTable], out: Path, json: bool) -> None:
     follow(job)
     table = job.result()
-    with bar(f"fetch {out.name}") as progress:
+    with showing_warnings(), bar(f"fetch {out.name}") as progress:
         entries = table.save(out, progress)
     answer = {**job.info.model_dump(), "out": out}
     what = facts.extent(table.shape) if entries is None else f"{entries:,} entries"
-    confirm(f"Wrote {out}: {what}, exact and checked.", answer, json)
+    scope = "" if entries is None else f"\n{table.describe()}"
+    confirm(f"Wrote {out}: {what}, exact and checked.{scope}", answer, json)

@@ -7,7 +7,22 @@ from html import escape
 import numpy as np
 from numpy.typing import NDArray
 
+from kinmul.analyses.interface import Kind
 from kinmul.protocol import models
+
+_KINDS: dict[Kind, str] = {
+    "table": "Table",
+    "above": "Large entries",
+    "kinship": "Kinship",
+    "grm": "Relationship matrix",
+    "pca": "Principal components",
+    "projection": "Projection",
+    "ancestry": "Ancestry",
+    "regression": "Regression on components",
+    "pc-relate": "PC-Relate kinship",
+    "pc-relate-grm": "PC-Relate matrix",
+}
+_WITH_A_MODEL = ("regression", "pc-relate", "pc-relate-grm")  # as their second cohort
 
 
 def size(count: float) -> str:
@@ -69,22 +84,39 @@ def _archive(job: models.JobInfo) -> str | None:
     return archived(job) if job.state in ("running", "done") else None
 
 
+def paired_by_position(labelled: str) -> str:
+    """The warning for two cohorts of which only one, "A" or "B", has marker labels."""
+    bare = "B" if labelled == "A" else "A"
+    return (
+        f"{labelled} has marker labels and {bare} has none, so their columns are paired by position. "
+        "Nothing checks that they are the same markers, or that they count the same alleles."
+    )
+
+
+def title(kind: Kind, cohorts: Sequence[str], *, only_new: bool) -> str:
+    """Names a job by its kind and its one or two cohorts, such as "Kinship of york and leeds"."""
+    named = (" onto " if kind == "projection" else " and ").join(cohorts[: 1 if kind in _WITH_A_MODEL else 2])
+    return f"{_KINDS[kind]} of {named}{' (only new pairs)' * only_new}"
+
+
 def cohorts_of(job: models.JobInfo) -> str:
     first = job.a_name or job.a
-    return first if job.a == job.b else f"{first} x {job.b_name or job.b}"
+    return first if job.a == job.b or job.reducer in _WITH_A_MODEL else f"{first} x {job.b_name or job.b}"
 
 
-def of_job(job: models.JobInfo) -> dict[str, str]:
+def of_job(job: models.JobInfo, markers: int | None = None) -> dict[str, str]:
+    """`markers` are those that were compared, if they are known. A lookup's panel may have more."""
     state = f"{job.state}{', being repaired' * job.repairing}{', reused' * job.reused}"
     facts = {
         "job": job.id,
+        "title": job.title,
         "cohorts": cohorts_of(job),
         "state": state + (f", number {job.place} in the queue" if job.place else ""),
         "waiting for": job.waiting_for,
         "time left": job.seconds_left and f"about {duration(job.seconds_left)}",
         "slow because": job.slow_because,
         "error": job.error,
-        job.reducer: f"{extent(job.shape)} samples over {job.markers:,} markers",
+        job.reducer: f"{extent(job.shape)} samples over {markers or job.markers:,} markers",
         "lists": job.new_from and new_pairs(job.new_from, job.shape, within=job.a == job.b),
         **of_plan(job.plan),
         "stripes": f"{job.stripes_done:,} of {job.stripes:,}",

@@ -3,7 +3,7 @@
 import math
 import secrets
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from typing import Generic, cast
 
@@ -18,9 +18,11 @@ from kinmul.client.results.grm import RelationshipMatrix, SparseRelationshipMatr
 from kinmul.client.results.pairs import Pairs
 from kinmul.client.results.sparse import SparseTable
 from kinmul.client.results.table import Table
-from kinmul.client.tiles.manifests import fetch_outline
+from kinmul.client.tiles.held import HeldTiles
+from kinmul.client.tiles.manifests import fetch_labelled, fetch_outline
 from kinmul.client.tiles.stored import StoredResult, keep_ids
 from kinmul.client.transport.service import ServiceConnection, path_of
+from kinmul.data.id_blocks import BlockedIds
 from kinmul.errors import Corrupt, JobFailed, KinmulError, Unavailable
 from kinmul.protocol import bundles, models
 from kinmul.protocol.outcomes import Outcome
@@ -52,6 +54,15 @@ ResultT = TypeVar(
 )
 
 
+def open_held(
+    manifest: models.Manifest, blocks: Mapping[str, BlockedIds], tiles: Mapping[int, bytes] | None
+) -> StoredResult:
+    """Opens a result that reads only these blocks of IDs and these tiles, and calls no service."""
+    result = _READERS[manifest.reducer](cast(ServiceConnection, None), manifest)
+    result._blocks, result._held = dict(blocks), HeldTiles(tiles)
+    return result
+
+
 def prepare_for_results() -> None:
     """Loads and builds what the first result of a process needs, which takes longer than a small job does."""
     storage.blosc()
@@ -76,7 +87,16 @@ class Job(Generic[ResultT]):
         with suppress(KinmulError):  # showing a job must not hang or fail: the latest answer is then shown
             self._ask(timeout_s=2 * LAST_LOOK_S)
         bar = f'<progress value="{self.info.stripes_done}" max="{self.info.stripes}"></progress>'
-        return bar + facts.html(facts.of_job(self.info))
+        return bar + facts.html(self._facts(2 * LAST_LOOK_S))
+
+    def _facts(self, timeout_s: float = math.inf) -> dict[str, str]:
+        """What `kinmul status` shows. Only the result of a lookup says how many markers it compared."""
+        info, markers = self.info, None
+        if info.state == "done" and info.a != info.b:
+            with suppress(KinmulError):
+                provenance = fetch_labelled(self._service, self.id, timeout_s).provenance
+                markers = cast(int | None, provenance.get("markers_compared"))
+        return facts.of_job(info, markers)
 
     @property
     def id(self) -> str:
@@ -191,6 +211,7 @@ class Job(Generic[ResultT]):
             )
         result = _READERS[manifest.reducer](self._service, manifest)
         result._listing, result._listed_at = outcome.listing, time.monotonic()
+        result._was_submitted_here = asked is not None
         if asked and isinstance(result, Components):
             result._require_as_asked(asked)
         return cast(ResultT, result)

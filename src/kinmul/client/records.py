@@ -44,6 +44,7 @@ class JobReport(TypedDict):
     b: str
     a_name: str | None  # its name when the job was accepted, or else that of its file
     b_name: str | None
+    title: str  # such as "Kinship of york"
     shared_with: list[str]  # users and groups
     shape: list[int]  # samples of A, and of B
     markers: int

@@ -2,6 +2,7 @@
 
 from kinmul.analyses.steps.interface import Analysis
 from kinmul.arithmetic.thin.code import MOST_SPARES
+from kinmul.client import facts
 from kinmul.coordinator.service import Service
 from kinmul.errors import Unavailable
 from kinmul.ledger.records.jobs import JobRecord
@@ -55,6 +56,7 @@ def _report(job: JobRecord, live: int | None, alone: bool, most_bytes: int) -> m
     plan, progress = job.plan, job.progress or JobProgress()
     rows, columns = (plan.b, plan.a) if job.transposed else (plan.a, plan.b)
     waiting_for = _waiting_for(job, live, alone, most_bytes)
+    names = [job.a_name or job.a] if job.a == job.b else [job.a_name or job.a, job.b_name or job.b]
     return models.JobInfo(
         id=job.id,
         key=job.key,
@@ -64,6 +66,7 @@ def _report(job: JobRecord, live: int | None, alone: bool, most_bytes: int) -> m
         b=job.b,
         a_name=job.a_name,
         b_name=job.b_name,
+        title=facts.title(plan.reducer.kind, names, only_new=any(plan.reducer.newcomers)),
         shared_with=job.shared_with,
         shape=(rows.samples, columns.samples),
         markers=plan.markers,

@@ -32,6 +32,7 @@ An error is a `Problem`, with the status that `STATUS` gives for its reason.
     POST   /v1/jobs/{id}/above            AboveRequest -> Bundle       the large entries of a table's tiles
     GET    /v1/jobs/{id}/pairs?limit=&sample=          -> RelatedPairs closest first
     GET    /v1/jobs/{id}/text                          -> text         the .kin0 or .grm.sp file
+    GET    /v1/jobs/{id}/summary                       -> Summary      its description and warnings
     POST   /v1/jobs/{id}/corrupt          CorruptChunk -> Verdict
     PUT    /v1/shares/{id}/{user or group}             -> 204          of a cohort or a job; DELETE ends it
     DELETE /v1/shares/{id}                             -> 204          ends all its shares
@@ -256,6 +257,7 @@ class CohortInfo(ResponseBody):
     label_digests: dict[str, str] = {}  # as `protocol/label_digests.py` defines them
     parent: str | None = None  # the cohort that it was derived from
     view: bool = False  # workers make its chunks from its parent's, until it is named or shared
+    temporary: bool = False  # it holds numbers for a job, such as loadings, and no genotypes
     borrowed_from: str | None = None  # its original, if that is another user's; it goes with that share
     version: int = 1  # each appended batch makes a new one, whose `size_bytes` are only those that it adds
     first_version: str = ""  # its ID
@@ -422,6 +424,15 @@ class RelatedPairs(ResponseBody):
     poorly_called: list[PoorlyCalled] = []
 
 
+class Summary(ResponseBody):
+    """What `kinmul fetch` says of a result."""
+
+    description: str
+    warnings: list[str]
+    is_complete: bool  # False if the result is too large for the service to look through its entries
+    notes: dict[str, object] | None  # the fields of a .kin0.json or .grm.json file, but for the provenance
+
+
 class Submission(RequestBody):
     a: Name  # a cohort's ID or name
     b: Name | None = None  # None is A with itself
@@ -512,6 +523,7 @@ class JobInfo(ResponseBody):
     b: str
     a_name: str | None = None  # the cohort's name when the job was accepted, or else that of its file
     b_name: str | None = None
+    title: str = ""  # such as "Kinship of york"
     shared_with: list[str] = []  # users and groups; only the job's user is told
     shape: Shape
     markers: int
@@ -592,6 +604,7 @@ class Manifest(Outline):
     in_blocks: list[
         str
     ] = []  # lists of IDs that were left out on request, since they can be fetched in blocks
+    labelled_side: Literal["A", "B"] | None = None  # if only that cohort has marker labels
     ids_omitted: bool = False  # on request. The provenance then lacks the cohorts' files and filters
 
     def expanded(self) -> "Manifest":

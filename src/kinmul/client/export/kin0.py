@@ -36,31 +36,32 @@ def save(
     poorly_called: Sequence[PoorlyCalled],
     reviewer: Reviewer,
     lists: Mapping[Path, list[int]] = {},
-) -> tuple[int, Review]:
-    """Writes the pairs, with their provenance and any `lists` of samples. Returns their number and review."""
+) -> Review:
+    """Writes the pairs, with their provenance and any `lists` of samples. Returns their review."""
     for each in (path, *lists):
         check_text(each)
-    count, (_, *model, described) = 0, files_of(path, has_model=pcs.has_model(pairs))
+    _, *model, described = files_of(path, has_model=pcs.has_model(pairs))
     with together(path, *lists, *model, described) as (draft, *others, notes), open_text(draft) as file:
         if model:
             pcs.write(cast(StoredResult, pairs), others.pop())
         for other, samples in zip(others, lists.values(), strict=True):
             with open_text(other) as listed:
                 listed.writelines(_sample_lines(pairs, samples))
-        for many, part in text(pairs, reviewer.watch(tiles)):
-            count += many
-            file.buffer.write(part)
-        named = [each.model_dump() for each in poorly_called]
+        file.buffer.writelines(part for _, part in text(pairs, reviewer.watch(tiles)))
         review = reviewer.review(poorly_called)
-        told = {
-            "pairs": count,
-            **({"only_new_pairs": True} if any(new_from(pairs)) else {}),
-            "poorly_called": named,
-            "review": asdict(review),
-            "provenance": pairs.provenance,
-        }
+        told = notes_of(pairs, poorly_called, review) | {"provenance": pairs.provenance}
         notes.write_text(json.dumps(told, indent=1))
-    return count, review
+    return review
+
+
+def notes_of(pairs: Described, poorly_called: Sequence[PoorlyCalled], review: Review) -> dict[str, object]:
+    """The fields of a .kin0.json file, but for the provenance."""
+    return {
+        "pairs": sum(review.degrees.values()),
+        **({"only_new_pairs": True} if any(new_from(pairs)) else {}),
+        "poorly_called": [each.model_dump() for each in poorly_called],
+        "review": asdict(review),
+    }
 
 
 def new_from(pairs: Described) -> Sequence[int]:

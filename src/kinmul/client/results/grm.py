@@ -111,6 +111,9 @@ class RelationshipMatrix(TiledMatrix[np.float64]):
         if caution:
             warnings.warn(caution, stacklevel=2)
 
+    def _notes(self) -> dict[str, object]:
+        return _notes(self, None)
+
     def _expand(self, data: bytes) -> NDArray[np.float64]:
         return np.asarray(self._layers(data)[0])
 
@@ -216,6 +219,9 @@ class SparseRelationshipMatrix(StoredResult):
             self._entry_warnings = [caution] if caution else []
         return self._entry_warnings
 
+    def _notes(self) -> dict[str, object]:
+        return _notes(self, self.outline.minimum)
+
     def _bands(self, progress: Progress | None) -> Iterator[NDArray[np.void]]:
         if self._is_small:
             parts = self._each_part(grm.RELATIONSHIP, progress=progress)
@@ -292,6 +298,10 @@ def statement(result: StoredResult) -> str:
     )
 
 
+def _notes(result: StoredResult, cutoff: float | None) -> dict[str, object]:
+    return {"matrix": statement(result), "method": method_of(result), "cutoff": cutoff}
+
+
 def check_prefix(paths: Sequence[Path], digest: str, method: str, ids: str) -> dict[str, object]:
     """All formats share the last two of `files`, so only the same matrix may have several under one prefix.
 
@@ -348,7 +358,7 @@ def _drafts(
 
     def describe() -> None:
         others = check_prefix(paths, *matrix)  # again, since another command may have finished meanwhile
-        told = {"matrix": statement(result), "method": method_of(result), "cutoff": cutoff}
+        told = _notes(result, cutoff)
         if sparse := sorted(others.keys() & {".sp", ".mtx"}):
             earlier = json.loads(paths[-1].read_text())
             told["cutoff"] = earlier.get("cutoff")

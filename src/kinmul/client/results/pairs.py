@@ -3,7 +3,7 @@
 import math
 import os
 import warnings
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import cached_property, partial
 from itertools import chain
 from pathlib import Path
@@ -17,7 +17,7 @@ from kinmul.analyses.kinship import CALLS, THIRD_DEGREE, coefficients, degrees
 from kinmul.analyses.pc_relate import PAIRS_OF
 from kinmul.analyses.review import Review, Reviewer, some_of
 from kinmul.client import facts
-from kinmul.client.export import kin0
+from kinmul.client.export import kin0, pcs
 from kinmul.client.tiles.manifests import stored_tiles
 from kinmul.client.tiles.stored import Described, StoredResult
 from kinmul.client.transport.transfer import Progress
@@ -38,6 +38,8 @@ NAMED = 20  # samples in a note
 class Pairs(StoredResult):
     """Pairs of samples with their counts, as `PAIR` records. Iterating gives some tiles' at a time."""
 
+    _review: Review | None = None  # once all pairs have been seen
+
     def __iter__(self) -> Iterator[NDArray[np.void]]:
         return self.tiles()
 
@@ -54,6 +56,20 @@ class Pairs(StoredResult):
         """The first new row and column, if the job lists only the pairs with a new sample. Otherwise None."""
         row, column = kin0.new_from(self)
         return (row, column) if row or column else None
+
+    def describe(self) -> str:
+        """Says how the pairs were computed, and whether they are only the new ones."""
+        method = "by PC-Relate, checked" if pcs.has_model(self) else "exact and checked"
+        lines = [f"pairs over {self._markers_compared:,} markers, {method}."]
+        if pcs.has_model(self):
+            for step in self.provenance["model"]["steps"][-1:]:  # a model uploaded by hand may have none
+                lines.append(
+                    f"Ancestry was fitted by {step['counts'].get('components')} components among "
+                    f"{step['samples']:,} training samples."
+                )
+        if self.new_from:
+            lines.append(f"It has {describe_new(self)}, and none among the earlier samples.")
+        return "\n".join(lines)
 
     def tiles(self, progress: Progress | None = None) -> Iterator[NDArray[np.void]]:
         """Yields the pairs of some tiles at a time, so that they need not all fit in memory.
@@ -93,8 +109,22 @@ class Pairs(StoredResult):
             path: The file to write. The provenance goes to the same name with .json added.
             progress: Is called with the number of tiles read, and their total.
         """
-        _warn(poor := self.poorly_called())
-        return kin0.save(self, self.tiles(progress), Path(path), poor, reviewer_of(self))[0]
+        count = self._save(Path(path), progress)
+        self._warn()
+        return count
+
+    def _save(self, path: Path, progress: Progress | None, lists: Mapping[Path, list[int]] = {}) -> int:
+        """Writes these `lists` of samples too."""
+        poor, reviewer = self.poorly_called(), reviewer_of(self)
+        self._review = kin0.save(self, self.tiles(progress), path, poor, reviewer, lists)
+        return sum(self._review.degrees.values())
+
+    def _warnings_of_entries(self) -> list[str]:
+        poor = self.poorly_called()
+        return [*([describe_poorly_called(poor)] if poor else []), *self.review().warnings()]
+
+    def _notes(self) -> dict[str, object]:
+        return kin0.notes_of(self, self.poorly_called(), self.review())
 
     def poorly_called(self, threshold: float | None = None) -> list[PoorlyCalled]:
         """The samples that have too few calls to be told from a relative at the threshold.
@@ -109,10 +139,12 @@ class Pairs(StoredResult):
 
     def review(self) -> Review:
         """Counts the pairs by degree, and finds samples with implausibly many relatives and likely swaps."""
-        reviewer = reviewer_of(self)
-        for pairs in self:
-            reviewer.add(pairs)
-        return reviewer.review(self.poorly_called())
+        if self._review is None:
+            reviewer = reviewer_of(self)
+            for pairs in self:
+                reviewer.add(pairs)
+            self._review = reviewer.review(self.poorly_called())
+        return self._review
 
     def unrelated(self, threshold: float | None = None, prefer: Names | None = None) -> list[int]:
         """The row numbers of a large set of samples in which no pair's kinship is above the threshold.

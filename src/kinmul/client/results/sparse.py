@@ -1,6 +1,7 @@
 """The large entries of a table: from a job that kept only those, or from a table that is stored."""
 
 import json
+import math
 import os
 from collections.abc import Iterable
 from pathlib import Path
@@ -46,6 +47,11 @@ class SparseTable(StoredResult):
     def _repr_html_(self) -> str:
         return facts.html(facts.of_result(self.outline, self.shape))
 
+    def describe(self) -> str:
+        """Says which entries it has, of which table."""
+        threshold = math.ceil(self.outline.minimum or 0) - 1
+        return f"It has the entries above {threshold:,}, from a table of {super().describe()}"
+
     def read(self, progress: Progress | None = None) -> NDArray[np.void]:
         """Downloads the entries, as (row, column, value) records ordered by row and column.
 
@@ -68,4 +74,5 @@ class SparseTable(StoredResult):
             file.buffer.write(f"#{self.id_columns([], [])[0]}\tVALUE\n".encode())
             file.buffer.writelines(part for _, part in parts)
             notes.write_text(json.dumps({"entries": len(entries), "provenance": self.provenance}, indent=1))
+        self._warn()
         return len(entries)

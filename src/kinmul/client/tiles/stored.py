@@ -14,9 +14,11 @@ from typing import TypeVar, cast
 import numpy as np
 from numpy.typing import NDArray
 
+from kinmul.client import facts
 from kinmul.client.records import Provenance
 from kinmul.client.tiles import manifests, records
 from kinmul.client.tiles.download import Download
+from kinmul.client.tiles.held import HeldTiles, NotHeld
 from kinmul.client.transport.ids import open_blocks
 from kinmul.client.transport.service import ServiceConnection
 from kinmul.client.transport.transfer import Progress
@@ -148,6 +150,9 @@ class Described:
 class StoredResult(Described):
     """What tables, lists of pairs and relationship matrices have in common."""
 
+    _held: HeldTiles | None = None  # in a coordinator, which has no service to ask
+    _was_submitted_here = False
+
     def __init__(self, service: ServiceConnection, manifest: models.Manifest) -> None:
         """`manifest` is that of `fetch_outline`."""
         super().__init__(manifest)
@@ -164,6 +169,8 @@ class StoredResult(Described):
 
     def _open_blocks(self, side: Side, digest: str) -> BlockedIds:
         """The first block shows whether the manifest is right that there are families, or none."""
+        if self._held and digest not in self._blocks:
+            raise NotHeld
         job, samples = self.outline.job, self.shape[side == "column"]
         blocks = self._blocks.setdefault(
             digest, open_blocks(self._service, f"/jobs/{job}", samples, digest, side)
@@ -179,7 +186,7 @@ class StoredResult(Described):
 
     def describe(self) -> str:
         """Says what this result is, as the command and the web page do."""
-        return ""
+        return f"{facts.extent(self.shape)} samples over {self._markers_compared:,} markers."
 
     def warnings(self) -> list[str]:
         """Lists what you should know before you use this result, as the command and the web page do.
@@ -190,7 +197,11 @@ class StoredResult(Described):
 
     def _warnings_of_inputs(self) -> list[str]:
         """The warnings that follow from the manifest."""
-        return []
+        return self._warnings_of_pairing()
+
+    def _warnings_of_pairing(self) -> list[str]:
+        labelled = self._noted.labelled_side
+        return [facts.paired_by_position(labelled)] if labelled else []
 
     def _warnings_of_entries(self) -> list[str]:
         """The warnings for which tiles must be read.
@@ -199,10 +210,26 @@ class StoredResult(Described):
         """
         return []
 
+    def _new_warnings(self) -> list[str]:
+        """The warnings, without those that this process gave when it submitted the job."""
+        given = self._warnings_of_pairing() if self._was_submitted_here else []
+        return [text for text in self.warnings() if text not in given]
+
     def _warn(self) -> None:
         """Gives the warnings to the caller of `save`."""
-        for text in self.warnings():
+        for text in self._new_warnings():
             warnings.warn(text, stacklevel=3)
+
+    def _notes(self) -> dict[str, object]:
+        """The fields of its .json file that the web page cannot make by itself."""
+        return {}
+
+    @property
+    def _markers_compared(self) -> int:
+        return self.provenance.get("markers_compared", self.outline.markers)
+
+    def _download(self) -> Download | HeldTiles:
+        return self._held or Download(self._service, self.outline)
 
     def each_tile(
         self, numbers: Sequence[int], use: Callable[[int, bytes], R], progress: Progress | None = None
@@ -234,8 +261,7 @@ class StoredResult(Described):
             dtypes: Of each list of records that a tile has. An array is yielded for each.
             progress: Is called with the number of tiles read, and their total.
         """
-        download = Download(self._service, self.outline)
-        segments: Iterable[bytes] = chain.from_iterable(download.segments(progress))
+        segments: Iterable[bytes] = chain.from_iterable(self._download().segments(progress))
         if self._is_small:
             segments = self._small_answer or self._keeping_all(segments)
         expanded = records.parts(segments)
@@ -269,7 +295,7 @@ class StoredResult(Described):
             self._listing if time.monotonic() < self._listed_at + AT_ONCE_S else None,
             None,
         )
-        for number, data in Download(self._service, self.outline).tiles(numbers, listing):
+        for number, data in self._download().tiles(numbers, listing):
             yield from ((empty, EMPTY_TILE) for empty in iter(asked.__next__, number))
             yield number, data
         yield from ((empty, EMPTY_TILE) for empty in asked)

@@ -19,6 +19,7 @@ from kinmul.coordinator.api import (
     operation,
     page,
     sparse,
+    summaries,
     tables,
     users,
 )
@@ -59,6 +60,7 @@ def _routed(*security: params.Depends) -> FastAPI:
         cohorts,
         deriving,
         sparse,
+        summaries,
         ids,
         access,
         users,

@@ -602,6 +602,7 @@ def _info(cohort: CohortRecord, given_any_version: set[str]) -> models.CohortInf
         revision=cohort.revision,
         parent=cohort.parent,
         view=bool(facts.view),
+        temporary=cohort.is_temporary,
         borrowed_from=cohort.borrowed_from,
         has_marker_labels="markers" in cohort.label_digests,
         label_digests=cohort.label_digests,

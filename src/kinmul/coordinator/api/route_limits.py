@@ -28,6 +28,7 @@ class Queue(Enum):
     COMPLETIONS = auto()
     COPIES = auto()
     REPORTS = auto()
+    SUMMARIES = auto()
 
 
 # The requests of one user that are served at once.
@@ -36,6 +37,7 @@ AT_ONCE = {
     Queue.COMPLETIONS: 16,  # each may hold another cohort's labels, of up to 32 MiB
     Queue.COPIES: 16,  # each may copy a view, and hold its choice meanwhile
     Queue.REPORTS: 8,  # of damaged tiles. The examiner has 64 places for all users
+    Queue.SUMMARIES: 2,  # each may hold a result of up to 64 MiB
 }
 
 
@@ -61,6 +63,7 @@ ROUTES = {
     "GET /v1/shared-jobs": _LARGE_ANSWER,
     "GET /v1/jobs/*/manifest": _LARGE_ANSWER,
     "GET /v1/jobs/*/pairs": _LARGE_ANSWER,
+    "GET /v1/jobs/*/summary": Limits(Queue.SUMMARIES),
     "GET /v1/jobs/*/text": _LARGE_ANSWER,
     "GET /v1/jobs/*/timeline": _LARGE_ANSWER,
     "POST /v1/jobs/*/above": _LARGE_ANSWER,

@@ -80,7 +80,7 @@ async def related_pairs(
     if table.plan.reducer.kind not in PAIRS_OF:
         raise Refused("bad-input", f"job {job_id} has the reducer {table.plan.reducer.kind!r}, and no pairs")
     tiles = await _read_all(service, user, job_id, table, request)
-    size, named = _work_bytes(table, tiles), await _named_ids(service, user.name, table, tiles)
+    size, named = work_bytes(table, tiles), await _named_ids(service, user.name, table, tiles)
     body = await service.offload.run(
         user.name, size, listing.pairs_json, job_id, table, named, tiles, limit, sample
     )
@@ -97,7 +97,7 @@ async def text_file(job_id: Reference, user: Caller, service: Served, request: R
     tiles = await _read_all(service, user, job_id, table, request)
     if sum(map(storage.expanded_bytes, tiles)) > MOST_TEXT_RECORD_BYTES:
         raise listing.too_long(job_id)
-    size, named = _work_bytes(table, tiles), await _named_ids(service, user.name, table, tiles)
+    size, named = work_bytes(table, tiles), await _named_ids(service, user.name, table, tiles)
     body = await service.offload.run(user.name, size, listing.gzipped_text, job_id, table, named, tiles)
     zipped = "gzip" in request.headers.get("accept-encoding", "")
     source = io.BytesIO(body) if zipped else gzip.GzipFile(fileobj=io.BytesIO(body))
@@ -117,6 +117,11 @@ async def _read_all(
             f"the pairs of job {job_id} take {size:,} bytes, and the service lists at most "
             f"{MOST_PAIRS_BYTES:,}; download them with `kinmul fetch`, or ask for a higher minimum",
         )
+    return list((await read_tiles(service, job_id, table, request)).values())
+
+
+async def read_tiles(service: Service, job_id: str, table: TableRecord, request: Request) -> dict[int, bytes]:
+    """Returns all tiles that are not empty, by their numbers and in that order."""
     segments, tiles = await service.ledger.tables.segments(table.table_id), dict[int, bytes]()
     found = await _read(service, [Wanted(each) for each in segments], request)
     for segment, data in zip(segments, found, strict=True):
@@ -128,7 +133,7 @@ async def _read_all(
         tiles.update(Bundled(segment.tile, segment.index, data).tiles())
     if table.size_bytes and not segments:
         raise not_found("job", job_id)  # it has just been deleted
-    return [tiles[number] for number in sorted(tiles)]
+    return dict(sorted(tiles.items()))
 
 
 async def _named_ids(
@@ -137,14 +142,14 @@ async def _named_ids(
     """By their digest, the IDs that lie in blocks, with only those blocks that the pairs' samples are in."""
     if table.plan.reducer.kind not in PAIRS_OF or not (lists := ids.lists_of(table)):
         return {}
-    named = await service.offload.run(user, _work_bytes(table, tiles), listing.named_blocks, table, tiles)
+    named = await service.offload.run(user, work_bytes(table, tiles), listing.named_blocks, table, tiles)
     return {
         each.digest: await ids.load(service.ledger.id_blocks, each, named.get(each.digest, []))
         for each in set(lists.values())
     }
 
 
-def _work_bytes(table: TableRecord, tiles: list[bytes]) -> int:
+def work_bytes(table: TableRecord, tiles: list[bytes]) -> int:
     """What listing these tiles takes, in the measure of `Offload`. Even an empty tile takes some work."""
     records = sum(map(storage.expanded_bytes, tiles)) + 1024 * len(tiles)
     records += INLINE_BYTES * bool(ids.lists_of(table))  # each pair may need a block of IDs expanded
@@ -152,9 +157,10 @@ def _work_bytes(table: TableRecord, tiles: list[bytes]) -> int:
 
 
 async def _read(service: Service, wanted: Sequence[Wanted], request: Request) -> list[bytes | None]:
-    """None for a part that is missing or rotten. Waiting for it holds up no other request of the user's."""
+    """None for a part that is missing or rotten. A turn at the large answers is given up while it waits."""
+    turn, reading = request.state.turn, service.reader.read(wanted, WAIT_S)
     try:
-        outcomes = await request.state.turn.released_during(service.reader.read(wanted, WAIT_S))
+        outcomes = await (turn.released_during(reading) if turn else reading)
     except Corrupt as error:
         raise Refused("not-found", str(error)) from None
     for outcome in outcomes:

@@ -41,16 +41,20 @@ async function send(path, body, method, patience) {
 const keepChecksum = (key, value, context) => (key === "counts_checksum" && context ? JSON.rawJSON(context.source) : value);
 
 export async function call(path, body, method = body ? "POST" : "GET") {
-  const answer = await send(path, body, method, body ? 75_000 : 15_000); // a tile may have to be archived first
+  const readsTiles = body || path.endsWith("/summary"); // which may have to be archived first
+  const answer = await send(path, body, method, readsTiles ? 75_000 : 15_000);
   return answer.status === 204 ? null : JSON.parse(await answer.text(), path.includes("/manifest") ? keepChecksum : undefined);
 }
 
 const TRIES = 5;
 
 // Sends a change with a key of its own, so that a copy which arrives late undoes no later change.
-export async function change(method, path, values = {}) {
+// `check` may throw to stop it. It runs after the key is issued, and the service refuses a key that is older than
+// another change, so what `check` has seen still holds when this change is made.
+export async function change(method, path, values = {}, check = () => {}) {
   for (let tries = 1; ; tries++) {
     const { key } = await call("keys", undefined, "POST");
+    await check();
     try {
       return await call(`${path}?${query({ ...values, key })}`, undefined, method);
     } catch (error) {

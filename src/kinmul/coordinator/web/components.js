@@ -3,7 +3,6 @@
 import { count, html, legend, note, svg, ticks } from "./dom.js";
 import { allIds, idsOf } from "./ids.js";
 import { sampleName } from "./pairs.js";
-import { describeFewCalls } from "./review.js";
 import { allTiles, eachTile } from "./tiles.js";
 
 const [WIDTH, HEIGHT, LEFT, RIGHT, TOP, BOTTOM] = [520, 400, 56, 10, 8, 38];
@@ -84,15 +83,14 @@ function figure(manifest, found) {
   draw();
   const { trained, projected, uncalled } = Object.groupBy(Array(samples).keys(), (sample) => kindOf(manifest, found, sample));
   const kinds = Object.entries({ trained: trained?.length, projected: projected?.length }).filter(([, many]) => many);
-  const rate = (_, sample) => (kindOf(manifest, found, sample) === "uncalled" ? 0 : Math.abs(found.rows[sample * width]) || 1);
-  const caution = describeFewCalls(manifest, Array.from({ length: samples }, rate));
+  // A step of PC-Relate does not mark the samples without calls, so it is not known that all the others were placed.
+  const named = (kind) => (kind === "projected" && manifest.reducer === "ancestry" ? "not used for training" : kind);
   const largest = residuals && Math.max(...residuals.subarray(1)).toExponential(1);
   return [
     html("p", {}, up, " against ", across),
     picture,
-    legend(kinds.map(([kind, many]) => [kind, `${count(many)} ${kind}`])),
+    legend(kinds.map(([kind, many]) => [kind, `${count(many)} ${named(kind)}`])),
     uncalled ? note(`Samples without any call, which are not shown: ${count(uncalled.length)}.`) : "",
-    caution ? html("p", { id: "review" }, caution) : "",
     residuals ? note(`They converged in ${residuals[0]} passes, and the largest relative residual is ${largest}.`) : "",
   ];
 }

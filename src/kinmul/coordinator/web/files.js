@@ -1,12 +1,10 @@
 // The files that `kinmul fetch` writes. The browser makes most of them from the tiles. The service writes a .kin0
 // and a .grm.sp by the client's own code, and the browser holds those against the tiles.
 
-import { text } from "./api.js";
-import { count } from "./dom.js";
+import { call, text } from "./api.js";
 import { allIds, identity, idHeadings } from "./ids.js";
-import { hasOnlyNewPairs, kinshipOf, pairFields, poorlyCalled, relatedness } from "./kinship.js";
+import { pairFields, pairsOf, relatedness } from "./kinship.js";
 import { componentFiles, entriesFile, largeEntries, pcsFile } from "./printed.js";
-import { reviewOf } from "./review.js";
 import { allTiles, eachTile, inOrder, integers, placesOf, records, shapeOf } from "./tiles.js";
 
 // A file is made in memory, where Chromium kept 484 MB but not 1 GB. Larger ones are left to the command line.
@@ -16,7 +14,7 @@ const TOO_LARGE = "This file is too large for a browser to make. Use the command
 const RELATIONSHIP = { ...integers("row", "column", "markers"), value: Float64Array };
 
 // Those that count for a pair of samples without a missing call.
-export const markersOf = (manifest) => manifest.provenance.rounding?.markers ?? manifest.markers;
+const markersOf = (manifest) => manifest.provenance.rounding?.markers ?? manifest.markers;
 export const relationships = async (manifest, options) => inOrder((await records(manifest, [RELATIONSHIP], options))[0]);
 
 const json = (value) => [JSON.stringify(value, null, 1)];
@@ -76,11 +74,14 @@ async function sparseMatrix(manifest, options) {
   });
 }
 
-async function idFile(manifest) {
+// As `kinmul fetch` does, it refuses all of a matrix's files if GCTA would misread the IDs that go with them.
+const withReadableIds = (manifest, make) => async (options) => {
   const unreadable = (await allIds(manifest, "row")).flat().find((name) => name === "" || name?.includes(" "));
   if (unreadable !== undefined) throw new Error(`GCTA would misread the ID "${unreadable}". Rename such samples, and upload them again.`);
-  return [Array.from({ length: shapeOf(manifest)[0] }, (_, at) => `${identity(manifest, "row", at, true)}\n`).join("")];
-}
+  return make(options);
+};
+
+const idFile = (manifest) => [Array.from({ length: shapeOf(manifest)[0] }, (_, at) => `${identity(manifest, "row", at, true)}\n`).join("")];
 
 async function tableNotes(manifest) {
   const [row_samples, row_families] = await allIds(manifest, "row");
@@ -89,7 +90,7 @@ async function tableNotes(manifest) {
 }
 
 async function kin0(manifest, options) {
-  const [pairs] = await kinshipOf(manifest, options);
+  const pairs = await pairsOf(manifest, options);
   return checkedText(manifest, `#${idHeadings(manifest)}\tNSNP\tHETHET\tIBS0\tKINSHIP\tDEGREE\n`, pairs, (pair, line) => {
     const [{ kinship, degree }, printed] = [relatedness(pair), line.split("\t").at(-2)];
     const names = ["row", "column"].map((side) => identity(manifest, side, pair[side]));
@@ -98,27 +99,11 @@ async function kin0(manifest, options) {
   });
 }
 
-async function kin0Notes(manifest, options) {
-  const [pairs, calls] = await kinshipOf(manifest, options);
-  const only_new_pairs = hasOnlyNewPairs(manifest) || undefined;
-  const poorly_called = poorlyCalled(manifest, calls);
-  const review = await reviewOf(manifest, pairs, poorly_called);
-  return json({ pairs: pairs.length, only_new_pairs, poorly_called, review, provenance: manifest.provenance });
-}
-
-// Which matrix this is, in the words of `statement` in client/results/grm.py.
-function statement(manifest) {
-  const [{ method, components, groups = 0 }, markers] = [manifest.provenance.plan.reducer, markersOf(manifest)];
-  const over = `over ${count(markers)} markers, with the allele frequencies of its own ${count(manifest.shape[0])} samples`;
-  const rest = markers < manifest.markers ? ` Left out, since they do not have two alleles: ${count(manifest.markers - markers)} markers.` : "";
-  return {
-    "pc-relate": `This is twice the PC-Relate kinship over ${count(markers)} markers, with ${components - groups} components.`,
-    gcta: `This is the standardised matrix that GCTA gives by default, ${over}.${rest}`,
-    plink2: `This is the standardised matrix that plink2 gives by default, ${over}. Markers with one allele count among those, which GCTA would leave out.`,
-    vanraden:
-      `This is VanRaden's (2008) first matrix ${over}. GCTA calls it --make-grm-alg 1, but leaves out markers with one allele. ` +
-      "GCTA's default and plink2's --make-rel standardise each marker by itself, which weights rare alleles more, so their entries differ.",
-  }[method];
+// The .json file beside a list of pairs or a matrix. The service makes its notes by the client's own code.
+async function notesFile({ job, provenance }) {
+  const { notes } = await call(`jobs/${job}/summary`);
+  if (!notes) throw new Error(TOO_LARGE);
+  return json({ ...notes, provenance });
 }
 
 // Each file's ending, with the function that makes its parts.
@@ -126,7 +111,7 @@ export function filesOf(manifest) {
   const { reducer, minimum, provenance } = manifest;
   if (reducer === "kinship" || reducer === "pc-relate") {
     const model = reducer === "pc-relate" && { ".kin0.pcs": (options) => pcsFile(manifest, pairFields(manifest), options) };
-    return { ".kin0": (options) => kin0(manifest, options), ...model, ".kin0.json": (options) => kin0Notes(manifest, options) };
+    return { ".kin0": (options) => kin0(manifest, options), ...model, ".kin0.json": () => notesFile(manifest) };
   }
   if (reducer === "table") {
     return { ".npy": (options) => npy(manifest, options), ".npy.json": () => tableNotes(manifest) };
@@ -135,16 +120,16 @@ export function filesOf(manifest) {
     const notes = async (options) => json({ entries: (await largeEntries(manifest, options)).length, provenance });
     return { ".tsv": (options) => entriesFile(manifest, options), ".tsv.json": notes };
   }
-  if (reducer === "pca" || reducer === "projection") return componentFiles(manifest, json);
-  if (!reducer.endsWith("grm")) return {};
+  if (!reducer.endsWith("grm")) return componentFiles(manifest, json);
   const whole = {
     ".grm.bin": (options) => triangle(manifest, 0, options),
     ".grm.N.bin": (options) => triangle(manifest, 1, options),
   };
-  return {
+  const files = {
     ...(minimum === null ? whole : { ".grm.sp": (options) => sparseMatrix(manifest, options) }),
     ...(reducer === "pc-relate-grm" && { ".grm.pcs": (options) => pcsFile(manifest, RELATIONSHIP, options) }),
     ".grm.id": () => idFile(manifest),
-    ".grm.json": () => json({ matrix: statement(manifest), method: provenance.plan.reducer.method, cutoff: minimum, provenance }),
+    ".grm.json": () => notesFile(manifest),
   };
+  return Object.fromEntries(Object.entries(files).map(([ending, make]) => [ending, withReadableIds(manifest, make)]));
 }

@@ -4,21 +4,6 @@ import { call, freshKey } from "./api.js";
 import { ask, shareDialog } from "./dialogs.js";
 import { button, count, duration, html, metric, note, when } from "./dom.js";
 
-const KINDS = {
-  table: "Table",
-  above: "Large entries",
-  kinship: "Kinship",
-  grm: "Relationship matrix",
-  pca: "Principal components",
-  projection: "Projection",
-  ancestry: "Ancestry",
-  regression: "Regression on components",
-  "pc-relate": "Kinship by PC-Relate",
-  "pc-relate-grm": "Matrix by PC-Relate",
-};
-
-const kind = (job) => (job.new_from ? "Kinship (only new pairs)" : KINDS[job.reducer]);
-const cohorts = (job) => (job.a_name ?? job.a) + (job.a === job.b ? "" : ` × ${job.b_name ?? job.b}`);
 const size = (job) => (job.a === job.b || !["table", "above", "kinship"].includes(job.reducer) ? count(job.shape[0]) : job.shape.map(count).join(" × "));
 const took = (job) => duration(Math.max(0, (new Date(job.ended_at) - new Date(job.accepted_at)) / 1000));
 const state = (job) => html("span", { class: `state ${job.state}` }, job.repairing ? "done, mending" : job.state);
@@ -38,9 +23,9 @@ function entry(job, chosen, me) {
   return html(
     "a",
     { class: "job", href: `#${job.id}`, "aria-current": job.id === chosen ? "true" : null },
-    html("strong", {}, cohorts(job)),
+    html("strong", {}, job.title),
     state(job),
-    note(`${kind(job)} · ${size(job)}`, job.user !== me.name && ` · ${job.user}`),
+    note(`${size(job)} samples`, job.user !== me.name && ` · ${job.user}`),
     note(standing(job)),
     job.waiting_for && html("p", { class: "note why" }, `Waiting for ${job.waiting_for}`),
     bar(job),
@@ -56,23 +41,24 @@ function code({ scheme, p, q, workers, tolerates }) {
 }
 
 function actions(job, me) {
-  const [mine, what] = [job.user === me.name, `${kind(job).toLowerCase()} of ${cohorts(job)}`];
-  const cancel = () => ask(`Stop computing the ${what}?`, "Cancel the job", () => call(`jobs/${job.id}/cancel?everyone=${me.admin}`, undefined, "POST"));
-  const remove = () => ask(`Delete the ${what}? This cannot be undone.`, "Delete", () => call(`jobs/${job.id}?key=${freshKey()}`, undefined, "DELETE"));
+  const [mine, what] = [job.user === me.name, `“${job.title}”`];
+  const cancel = () => ask(`Stop computing ${what}?`, "Cancel the job", () => call(`jobs/${job.id}/cancel?everyone=${me.admin}`, undefined, "POST"));
+  const remove = () => ask(`Delete ${what}? This cannot be undone.`, "Delete", () => call(`jobs/${job.id}?key=${freshKey()}`, undefined, "DELETE"));
   return html(
     "div",
     { class: "row" },
     !job.ended_at && (mine || me.admin) && button("Cancel", job.id, cancel),
-    mine && button("Share", job.id, () => shareDialog(`the ${what}`, `jobs/${job.id}`)),
+    mine && button("Share", job.id, () => shareDialog(what, `jobs/${job.id}`)),
     mine && html("a", { class: "button", href: `#audit/${job.id}` }, "Log"),
     mine && job.ended_at && button("Delete", job.id, remove),
   );
 }
 
-export function jobDetails(job, me) {
+// `compared` is the result's number of markers, once it is known. A lookup may compare fewer than its panel has.
+export function jobDetails(job, me, compared) {
   const facts = {
     Samples: size(job),
-    Markers: count(job.markers),
+    Markers: count(compared ?? job.markers),
     User: job.user !== me.name && job.user,
     Accepted: when(job.accepted_at),
     Progress: !job.ended_at && standing(job),
@@ -96,7 +82,7 @@ export function jobDetails(job, me) {
     job.error && html("p", { class: "error" }, job.error),
   ];
   return [
-    html("div", { class: "title" }, html("h3", {}, `${kind(job)} of ${cohorts(job)}`), state(job), actions(job, me)),
+    html("div", { class: "title" }, html("h3", {}, job.title), state(job), actions(job, me)),
     html("dl", {}, Object.entries(facts).map(fact)),
     html("div", { class: "remarks" }, remarks),
   ];

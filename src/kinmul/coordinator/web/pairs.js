@@ -1,9 +1,8 @@
 // A kinship job's pairs: a list that is searched as a whole, and the usual plot of kinship against IBS0 for the closest.
 
-import { button, count, failure, html, legend, note, svg, table, ticks } from "./dom.js";
+import { count, html, legend, note, svg, table, ticks } from "./dom.js";
 import { idsOf } from "./ids.js";
-import { hasOnlyNewPairs, kinshipOf, poorlyCalled, relatedness } from "./kinship.js";
-import { describeReview, reviewOf } from "./review.js";
+import { hasOnlyNewPairs, pairsOf, relatedness } from "./kinship.js";
 
 const DEGREES = {
   duplicate: "duplicate or twin",
@@ -17,7 +16,7 @@ const DEGREES = {
 const THRESHOLDS = { duplicate: 0.354, "1st degree": 0.177, "2nd degree": 0.0884, "3rd degree": 0.0442 }; // KING's
 const [WIDTH, HEIGHT, LEFT, RIGHT, TOP, BOTTOM] = [460, 340, 48, 8, 8, 38];
 const [PLOTTED, LISTED] = [5000, 300];
-const MOST_BYTES = 16 * 2 ** 20; // as stored, which is about two million pairs
+export const MOST_LISTED_BYTES = 16 * 2 ** 20; // as stored, which is about two million pairs
 
 const ibs0Share = (pair) => pair.ibs0 / pair.nsnp;
 export const sampleName = ({ fid, iid }) => (fid && fid !== "0" && fid !== iid ? `${fid} ${iid}` : iid);
@@ -26,8 +25,9 @@ const samples = (pair) => [pair.first, pair.second];
 function plot(pairs) {
   const widest = 1.25 * Math.max(0.001, ...pairs.map(ibs0Share)); // with room for the thresholds' names
   const [left, lowest] = [-0.03 * widest, Math.min(0, ...pairs.map((pair) => pair.kinship - 0.01))];
+  const highest = Math.max(0.5, ...pairs.map((pair) => pair.kinship)) + 0.02; // inbreeding takes PC-Relate's above 0.5
   const x = (share) => LEFT + ((WIDTH - LEFT - RIGHT) * (share - left)) / (widest - left);
-  const y = (kinship) => TOP + ((HEIGHT - TOP - BOTTOM) * (0.52 - kinship)) / (0.52 - lowest);
+  const y = (kinship) => TOP + ((HEIGHT - TOP - BOTTOM) * (highest - kinship)) / (highest - lowest);
   const text = (words, at, anchor) => svg("text", { ...at, "text-anchor": anchor }, `${words}`);
   const level = (kinship, kind) => svg("line", { class: kind, x1: LEFT, x2: WIDTH - RIGHT, y1: y(kinship), y2: y(kinship) });
   const point = (pair) =>
@@ -43,7 +43,7 @@ function plot(pairs) {
       svg("line", { x1: x(share), x2: x(share), y1: TOP, y2: y(lowest) }),
       text(share, { x: x(share), y: y(lowest) + 14 }, "middle"),
     ]),
-    ticks(lowest, 0.52, 7).map((kinship) => [level(kinship), text(kinship, { x: LEFT - 6, y: y(kinship) + 3.5 }, "end")]),
+    ticks(lowest, highest, 7).map((kinship) => [level(kinship), text(kinship, { x: LEFT - 6, y: y(kinship) + 3.5 }, "end")]),
     Object.entries(THRESHOLDS).map(([name, kinship]) => [
       level(kinship, "threshold"),
       text(name, { x: WIDTH - RIGHT, y: y(kinship) - 4 }, "end"),
@@ -67,13 +67,16 @@ function list(pairs) {
   ];
 }
 
-function warning(poor) {
-  const named = poor.slice(0, LISTED).map((each) => `${sampleName(each)} (${count(each.calls)} calls)`);
-  const more = poor.length > LISTED ? `, and ${count(poor.length - LISTED)} more that the .kin0.json file lists` : "";
-  return poor.length ? html("p", { id: "poorly-called" }, `These samples have too few calls to be judged: ${named.join(", ")}${more}.`) : "";
+// The pairs of the very ID come first, then those whose ID differs only in case, and then those whose ID contains it.
+function matching(pairs, wanted) {
+  const lower = (text) => text.toLowerCase();
+  const is = (name, id) => ` ${name}`.endsWith(` ${id}`); // with its FID or without
+  const tests = [(name) => is(name, wanted), (name) => is(lower(name), lower(wanted)), (name) => lower(name).includes(lower(wanted))];
+  const ranked = Object.groupBy(pairs, (pair) => tests.findIndex((test) => samples(pair).some(test)));
+  return tests.flatMap((_, rank) => ranked[rank] ?? []);
 }
 
-function figure({ pairs }, manifest) {
+function figure(pairs, manifest) {
   const limits = [hasOnlyNewPairs(manifest) && "a new sample", manifest.minimum !== null && `a kinship of at least ${manifest.minimum}`].filter(Boolean);
   const [total, reaching] = [pairs.length, limits.length ? ` with ${limits.join(" and ")}` : ""];
   if (!total) return [html("p", {}, `There is no pair${reaching}.`)];
@@ -82,13 +85,7 @@ function figure({ pairs }, manifest) {
   const found = Object.groupBy(pairs, (pair) => pair.degree);
   const counts = Object.keys(DEGREES).filter((degree) => found[degree]);
   const rows = html("div", { class: "scrolling", tabindex: 0 }, list(pairs));
-  const oninput = ({ target }) => {
-    const wanted = target.value.trim().toLowerCase();
-    const matching = pairs.filter((pair) => samples(pair).some((name) => name.toLowerCase().includes(wanted)));
-    const isExact = (name) => ` ${name.toLowerCase()}`.endsWith(` ${wanted}`); // with its FID or without
-    const { exact = [], others = [] } = Object.groupBy(matching, (pair) => (samples(pair).some(isExact) ? "exact" : "others"));
-    rows.replaceChildren(...list(exact.concat(others)));
-  };
+  const oninput = ({ target }) => rows.replaceChildren(...list(matching(pairs, target.value.trim())));
   const search = html("input", { type: "search", placeholder: "Find a sample", "aria-label": "Find a sample", oninput });
   return [
     html("p", {}, `${count(total)} ${total === 1 ? "pair" : "pairs"}${reaching}.${part}`),
@@ -99,30 +96,15 @@ function figure({ pairs }, manifest) {
 
 // They come from tiles that were held against their hashes, and so not on one coordinator's word.
 async function closestFirst(job, manifest, signal) {
-  if (job.table_bytes > MOST_BYTES) throw new Error("There are too many pairs for a browser to list. Use the command below.");
-  const [pairs, calls] = await kinshipOf(manifest, { signal });
+  if (job.table_bytes > MOST_LISTED_BYTES) throw new Error("There are too many pairs for a browser to list. Use the command below.");
+  const pairs = await pairsOf(manifest, { signal });
   for (const pair of pairs) {
     const { kinship, degree } = relatedness(pair);
     const [first, second] = ["row", "column"].map((side) => sampleName(idsOf(manifest, side, pair[side])));
     Object.assign(pair, { first, second, kinship: Number.isFinite(kinship) ? kinship : null, degree });
   }
   const rank = (pair) => pair.kinship ?? -Number.MAX_SAFE_INTEGER;
-  pairs.sort((a, b) => rank(b) - rank(a) || a.row - b.row || a.column - b.column);
-  return { pairs, poor: poorlyCalled(manifest, calls) };
+  return pairs.sort((a, b) => rank(b) - rank(a) || a.row - b.row || a.column - b.column);
 }
 
-// It needs every sample's ID, so for a large cohort it waits to be asked.
-async function review(manifest, { pairs, poor }) {
-  const place = html("div", { id: "review" });
-  const show = async () => place.replaceChildren(...describeReview(await reviewOf(manifest, pairs, poor)).map((words) => html("p", {}, words)));
-  const ask = () => show().catch((error) => place.append(failure(error)));
-  if (manifest.in_blocks?.length) place.append(button("Look for swapped and contaminated samples", manifest.job, ask));
-  else await show();
-  return place;
-}
-
-export async function relatedPairs(job, manifest, signal) {
-  const found = await closestFirst(job, manifest, signal);
-  const scope = hasOnlyNewPairs(manifest) ? html("p", { id: "only-new" }, "Pairs among the earlier samples were not computed.") : "";
-  return [scope, warning(found.poor), await review(manifest, found), ...figure(found, manifest)];
-}
+export const relatedPairs = async (job, manifest, signal) => figure(await closestFirst(job, manifest, signal), manifest);

@@ -38,8 +38,8 @@ export async function pcsFile(manifest, kind, options) {
   return [line(["#FID", "IID", "TRAINED", ...numbered(manifest)]), lines.join("")];
 }
 
-// The columns that name each marker of the loadings. Null if its cohort has no labels.
-async function markerLabels(manifest) {
+// The columns that name each marker of the loadings. Null if its cohort has no labels, or the user cannot see it.
+async function markerLabels(manifest, warn) {
   const path = `cohorts/${manifest.provenance.inputs[0].id}`;
   try {
     const [{ label_digests }, { markers }] = [await call(path), await call(`${path}/labels?omit_ids=true`)];
@@ -49,25 +49,27 @@ async function markerLabels(manifest) {
     return (at) => [chromosomes?.[at] ?? "", positions?.[at] ?? 0, names?.[at] ?? ".", ...[counted, other].map((column) => column?.[at] ?? "")];
   } catch (error) {
     if (error.reason !== "not-found") throw error;
-    throw new Error("The cohort was deleted or is not shared with you, so the loadings cannot name their markers. Use the command below.");
+    warn("The cohort was deleted or is not shared with you, so the loadings do not name their markers, and a projection can pair them only by position.");
+    return null;
   }
 }
 
-// Those of a PCA or a projection, as in `filesOf`.
+// Those of a PCA, a projection or a step of PC-Relate, as in `filesOf`.
 export function componentFiles(manifest, json) {
   const { provenance } = manifest;
-  const from = (make) => async (options) => make(await readComponents(manifest, options));
+  const from = (make) => async (options) => make(await readComponents(manifest, options), options);
+  const { components } = provenance.plan.reducer;
   const eigenvec = from(({ rows, width }) => [
-    line(["#FID", "IID", ...numbered(manifest)]),
-    rowsOf(rows, width).map((numbers, at) => line([identity(manifest, "row", at, true)], numbers.subarray(1))).join(""),
+    line(["#FID", "IID", ...series("PC", components)]),
+    rowsOf(rows, width).map((numbers, at) => line([identity(manifest, "row", at, true)], numbers.subarray(1, 1 + components))).join(""),
   ]);
-  if (manifest.reducer === "projection") return { ".eigenvec": eigenvec, ".eigenvec.json": () => json({ provenance }) };
+  if (manifest.reducer !== "pca") return { ".eigenvec": eigenvec, ".eigenvec.json": () => json({ provenance }) };
   const unfolded = (frequency) => frequency + (frequency < 0 || Object.is(frequency, -0));
   return {
     ".eigenvec": eigenvec,
     ".eigenval": from(({ values }) => Array.from(values.subarray(1), (value) => line([], [value]))),
-    ".loadings": from(async ({ byMarker, width }) => {
-      const [labels, rows] = [await markerLabels(manifest), byMarker.flatMap((numbers) => rowsOf(numbers, width))];
+    ".loadings": from(async ({ byMarker, width }, { warn }) => {
+      const [labels, rows] = [await markerLabels(manifest, warn), byMarker.flatMap((numbers) => rowsOf(numbers, width))];
       const lines = rows.map((numbers, at) => line([...(labels?.(at) ?? []), printed(unfolded(numbers[0]), 16)], numbers.subarray(1)));
       return [line([labels ? "#CHROM\tPOS\tID\tA1\tOTHER\tFREQ" : "#FREQ", ...numbered(manifest)]), lines.join("")];
     }),

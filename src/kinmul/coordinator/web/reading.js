@@ -6,8 +6,8 @@ const [FIRST_PAUSE_MS, LONGEST_PAUSE_MS] = [1500, 20_000]; // a try may fetch 10
 
 const mayPass = (error) => error.reason === "unavailable" || error.name !== "Error"; // the browser's own have other names
 
-// `read` gives the elements. A failure stays in their place until a later try succeeds.
-export async function readInto(place, signal, read) {
+// `read` gives the elements. A failure stays in their place, as `showFailure` puts it, until a later try succeeds.
+export async function readInto(place, signal, read, showFailure = failure) {
   place.replaceChildren(note("Reading it…"));
   for (let pause = FIRST_PAUSE_MS; !signal.aborted; pause = Math.min(2 * pause, LONGEST_PAUSE_MS)) {
     try {
@@ -15,7 +15,7 @@ export async function readInto(place, signal, read) {
       if (!signal.aborted) place.replaceChildren(...elements);
       return;
     } catch (error) {
-      if (!signal.aborted) place.replaceChildren(failure(error));
+      if (!signal.aborted) place.replaceChildren(showFailure(error));
       if (!mayPass(error)) return;
     }
     await new Promise((wake) => setTimeout(wake, pause));

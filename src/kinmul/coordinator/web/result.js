@@ -1,30 +1,22 @@
-// A finished job's result: its picture, its files, and the paragraph for a methods section.
+// A finished job's result: its description and warnings, its picture, its files, and the paragraph for a methods section.
 
+import { call } from "./api.js";
 import { components } from "./components.js";
-import { button, byId, failure, html, note } from "./dom.js";
-import { filesOf, markersOf, relationships } from "./files.js";
+import { button, byId, count, failure, html, note } from "./dom.js";
+import { filesOf, relationships } from "./files.js";
 import { heatMap } from "./heatmap.js";
-import { relatedPairs } from "./pairs.js";
+import { MOST_LISTED_BYTES, relatedPairs } from "./pairs.js";
+import { largeEntries } from "./printed.js";
 import { readInto } from "./reading.js";
-import { describeChance } from "./review.js";
 import { checkedManifest } from "./tiles.js";
 
-const HEADINGS = {
-  table: "Table",
-  above: "Large entries",
-  kinship: "Related pairs",
-  grm: "Relationship matrix",
-  pca: "Principal components",
-  projection: "Projection",
-  ancestry: "Ancestry",
-  regression: "Regression on components",
-  "pc-relate": "Related pairs, by PC-Relate",
-  "pc-relate-grm": "Relationship matrix, by PC-Relate",
-};
 const FETCHED = { table: ".zarr", above: ".tsv", kinship: ".kin0", "pc-relate": ".kin0" }; // what `kinmul fetch` is to write
 
 let shown; // the job and state that the section is about
 let reading = new AbortController();
+let latest; // the manifest that was read last
+
+export const markersCompared = (job) => (latest?.job === job.id ? latest.provenance.markers_compared : undefined);
 
 function stemOf(job) {
   const plain = (name) => name.replace(/\.(bed|pgen|vcf|bcf|npy|zarr|vcz)\b.*/, "").replace(/[^\p{L}\p{N}_-]+/gu, "_");
@@ -42,20 +34,24 @@ async function held(parts) {
   return file;
 }
 
+const warning = (text) => html("p", { class: "warning" }, text);
+
 function downloads(job, manifest) {
   const [stem, status] = [stemOf(job), html("div", { role: "status" })];
   const save = async (name, make, { target }) => {
+    if (target.ariaDisabled) return;
+    target.ariaDisabled = "true"; // `disabled` would take the focus away
     const progress = (share) => status.replaceChildren(note(`Reading ${name}: ${Math.round(100 * share)}%`));
-    target.disabled = true;
+    const warnings = [];
     try {
-      const href = URL.createObjectURL(await held(await make({ progress })));
+      const href = URL.createObjectURL(await held(await make({ progress, warn: (text) => warnings.push(warning(text)) })));
       html("a", { href, download: name }).click();
       setTimeout(() => URL.revokeObjectURL(href), 60_000);
-      status.replaceChildren();
+      status.replaceChildren(...warnings);
     } catch (error) {
       status.replaceChildren(failure(error));
     }
-    target.disabled = false;
+    target.ariaDisabled = null;
   };
   const buttons = Object.entries(filesOf(manifest)).map(([ending, make]) =>
     button(`↓ ${stem}${ending}`, job.id, (event) => save(stem + ending, make, event)),
@@ -64,13 +60,21 @@ function downloads(job, manifest) {
   return html("div", { id: "downloads" }, html("div", { class: "row" }, buttons), status, note("In a terminal: ", command));
 }
 
-function sparse(manifest, signal, place) {
-  place.append(html("p", {}, `It was made sparse, with the cutoff ${manifest.minimum}.`));
-  if (manifest.reducer === "above") return;
-  readInto(place.appendChild(html("div")), signal, async () => {
-    const sentences = await describeChance(manifest, await relationships(manifest, { signal }), markersOf(manifest));
-    return [html("p", { id: "review" }, sentences.join(" "))];
-  });
+// The coordinator makes these sentences by the code that the command uses, so the page has no rules of its own.
+function summaryOf(job, signal) {
+  const place = html("div", { id: "summary" });
+  const read = async () => {
+    const { description, warnings } = await call(`jobs/${job.id}/summary`);
+    return [...description.split("\n").map((line) => html("p", { class: "description" }, line)), ...warnings.map(warning)];
+  };
+  readInto(place, signal, read, (error) => warning(`This result's warnings could not be read: ${error.message}`));
+  return place;
+}
+
+async function entryCount(job, manifest, signal) {
+  if (job.table_bytes > MOST_LISTED_BYTES) return [];
+  const { length } = await (manifest.reducer === "above" ? largeEntries : relationships)(manifest, { signal });
+  return [html("p", { id: "entries" }, `${count(length)} ${length === 1 ? "entry" : "entries"}.`)];
 }
 
 function pictureOf(job, manifest, signal) {
@@ -79,16 +83,17 @@ function pictureOf(job, manifest, signal) {
   else if (job.reducer === "regression") place.append(note("It is a step of PC-Relate."));
   else if (!manifest.provenance.plan.products.length) readInto(place, signal, () => components(manifest, signal));
   else if (manifest.minimum === null) heatMap(job, manifest, signal, place);
-  else sparse(manifest, signal, place);
+  else readInto(place, signal, () => entryCount(job, manifest, signal));
   return place;
 }
 
 async function partsOf(job, signal) {
   try {
     const manifest = await checkedManifest(job.id);
+    if (!signal.aborted) latest = manifest;
     const methods = html("p", { class: "note", id: "methods" }, manifest.provenance.methods);
     const folded = html("details", {}, html("summary", {}, "For a methods section"), methods);
-    return [pictureOf(job, manifest, signal), downloads(job, manifest), folded];
+    return [summaryOf(job, signal), pictureOf(job, manifest, signal), downloads(job, manifest), folded];
   } catch (error) {
     if (error.reason !== "not-found") throw error;
     return [note(`Only ${job.user}, and those they share it with, can read it.`)];
@@ -97,7 +102,7 @@ async function partsOf(job, signal) {
 
 function draw(section, job, signal) {
   const place = html("div");
-  section.replaceChildren(html("h2", {}, HEADINGS[job.reducer]), place);
+  section.replaceChildren(html("h2", {}, "Result"), place);
   readInto(place, signal, () => partsOf(job, signal));
 }
 

@@ -45,7 +45,7 @@ async function forecast() {
 function offerCohorts(offered) {
   const option = (cohort) =>
     html("option", { value: cohort.id }, `${cohort.title} (${count(cohort.samples)} × ${count(cohort.markers)}, ${cohort.user})`);
-  cohorts = titled(offered);
+  cohorts = titled(offered).filter((cohort) => !cohort.temporary);
   form.elements.a.replaceChildren(...cohorts.map(option));
   form.elements.b.replaceChildren(html("option", { value: "" }, "itself"), ...cohorts.map(option));
 }
@@ -67,11 +67,16 @@ export function submitDialog(chosen) {
   });
 }
 
+function explainSilence(error) {
+  if (error.reason && error.reason !== "unavailable") throw error;
+  throw new Error(`It is not known whether the job was accepted (${error.message}). Press Submit again: that cannot start it twice.`);
+}
+
 form.addEventListener("change", forecast);
 form.addEventListener("submit", (event) => {
   event.preventDefault();
   attempt("forecast", async () => {
-    const job = await call("jobs", { ...submission(), key });
+    const job = await call("jobs", { ...submission(), key }).catch(explainSilence);
     location.hash = job.id;
     byId("search").value = "";
     byId("submit").close();

@@ -1,0 +1,148 @@
+"""Each of the web page's buttons is pressed after its job or its cohort has changed."""
+
+from playwright.sync_api import Page, expect
+
+from tests import needs
+from tests.api.caller import Caller, genotypes
+from tests.api.test_page import browser, download, page, press, sign_in  # noqa: F401
+from tests.cluster import Cluster
+
+# ruff: noqa: F811
+
+pytestmark = needs.program("chromium")
+
+
+def open_cohorts(page: Page, user: Caller, *titles: str) -> None:
+    sign_in(page, user.token)
+    page.get_by_role("link", name="Cohorts").click()
+    page.get_by_label("Search cohorts").fill(user.name)
+    expect(page.locator("#cohorts strong")).to_have_text(list(titles))
+
+
+def refresh(page: Page, *titles: str) -> None:
+    """Has the page read the list again at once, as it does every ten seconds."""
+    page.evaluate("dispatchEvent(new Event('hashchange'))")
+    expect(page.locator("#cohorts strong")).to_have_text(list(titles))
+
+
+def row(title: str) -> str:
+    return f"#cohorts tr:has(strong:text-is('{title}'))"
+
+
+def stored(user: Caller) -> set[str]:
+    return {each["id"] for each in user.ask("GET", "/cohorts") if each["user"] == user.name}
+
+
+def test_a_cohorts_buttons_act_on_what_its_row_says_now(page: Page, ann: Caller):
+    """The list keeps its length, so the row of version 1 stays in its place."""
+    client = ann.cluster.connect(ann.token)
+    first, scratch = client.upload(genotypes(1), "panel"), client.upload(genotypes(2), "scratch")
+    open_cohorts(page, ann, "scratch", "panel")
+    second = client.append(first, genotypes(3))
+    scratch.delete()
+    refresh(page, "panel (version 2)", "panel (version 1)")
+
+    for cohort, title, search in (
+        (second, "panel (version 2)", "panel"),
+        (first, "panel (version 1)", first.id),
+    ):
+        press(page, "New job", row(title))
+        expect(page.locator("[name=a]")).to_have_value(cohort.id)
+        press(page, "Close")
+        press(page, "Share", row(title))
+        expect(page.locator("#share-title")).to_have_text(f"Share {title}")
+        press(page, "Close")
+        links = page.locator(f"{row(title)} a").evaluate_all("all => all.map(link => link.hash)")
+        assert links == [f"#search/{search}", f"#audit/{cohort.id}"]
+    press(page, "Delete", row("panel (version 1)"))
+    expect(page.locator("#question")).to_contain_text("panel (version 1), unless a later version has them")
+    press(page, "Delete", "#ask")
+    expect(page.locator("#ask")).to_be_hidden()
+    assert stored(ann) == {second.id}
+
+
+def test_a_version_that_came_after_the_question_is_not_deleted(page: Page, ann: Caller):
+    client = ann.cluster.connect(ann.token)
+    versions = [client.upload(genotypes(4), "panel")]
+    open_cohorts(page, ann, "panel")
+    for title in "panel", "panel (version 2)":
+        press(page, "Delete", row(title))
+        versions.append(client.append(versions[-1], genotypes(4 + len(versions))))
+        press(page, "Delete", "#ask")
+        expect(page.locator("#ask-error")).to_contain_text("have changed meanwhile, so nothing was deleted")
+        assert stored(ann) == {each.id for each in versions}
+        press(page, "Keep it")
+    press(page, "Delete", row("panel (version 3)"))
+    press(page, "Delete", "#ask")
+    expect(page.locator("#ask")).to_be_hidden()
+    assert not stored(ann)
+
+
+def test_the_buttons_of_a_job_that_was_watched_to_its_end(
+    page: Page, cluster: Cluster, ann: Caller, bob: Caller
+):
+    """Cancel and Share then become Share and Delete. The number of buttons stays the same."""
+    job = ann.finish(ann.upload(genotypes(8), name="york"))
+    running = job | {"state": "running", "ended_at": None}
+    page.route(f"**/jobs/{job['id']}?*", lambda route: route.fulfill(json=running))
+    sign_in(page, ann.token)
+    expect(page.locator("#job button")).to_have_text(["Cancel", "Share"])
+    page.unroute(f"**/jobs/{job['id']}?*")
+    expect(page.locator("#job button")).to_have_text(["Share", "Delete"])
+
+    press(page, "Share", "#job")
+    assert page.locator("dialog[open]").get_attribute("id") == "share"
+    page.get_by_label("User or group").fill(bob.name)
+    press(page, "Share", "#share")
+    press(page, "Take back")
+    expect(page.locator("#recipients")).to_have_text("Only you have it.")
+    expect(page.get_by_label("User or group")).to_be_focused()
+    press(page, "Close")
+    press(page, "Delete", "#job")
+    expect(page.locator("#question")).to_contain_text("Delete “Table of york”?")
+    press(page, "Delete", "#ask")
+    expect(page.locator("a.job")).to_have_count(0)
+    ann.refused("not-found", "GET", f"/jobs/{job['id']}")
+
+
+def test_the_buttons_follow_the_chosen_job_and_the_focus_stays(page: Page, ann: Caller):
+    york, leeds = (ann.finish(ann.upload(genotypes(9), name=name))["id"] for name in ("york", "leeds"))
+    sign_in(page, ann.token)
+    expect(page.locator("#job h3")).to_have_text("Table of leeds")
+    link = page.locator(f"a.job[href='#{york}']")
+    link.press("Enter")
+    expect(link).to_have_attribute("aria-current", "true")
+    expect(link).to_be_focused()
+    download(page, "york.npy")
+    expect(page.get_by_role("button", name="↓ york.npy", exact=True)).to_be_focused()
+    press(page, "Delete", "#job")
+    press(page, "Delete", "#ask")
+    expect(page.locator("a.job")).to_have_count(1)
+    assert [job["id"] for job in ann.ask("GET", "/jobs")] == [leeds]
+
+
+def test_any_element_that_is_kept_has_the_latest_handlers(page: Page):
+    pressed = page.evaluate("""async () => {
+        const [{ button, html, show }, pressed, kept] = [await import("./web/dom.js"), [], new Set()];
+        const drawn = [1, 2].map((nth) => button("Go", "same", () => pressed.push(nth)));
+        for (const each of [...drawn, html("button", { type: "button", "data-about": "same" }, "Go")]) {
+            show("pool", html("div", {}, each));
+            kept.add(document.querySelector("#pool button"));
+            document.querySelector("#pool button").click();
+        }
+        return [pressed, kept.size];
+    }""")
+    assert pressed == [[1, 2], 1]
+
+
+def test_a_submission_whose_answer_was_lost_says_so_and_starts_one_job(page: Page, ann: Caller):
+    cohort = ann.upload(genotypes(10), name="york")
+    open_cohorts(page, ann, "york")
+    press(page, "New job", "#cohorts")
+    expect(page.locator("#forecast")).to_contain_text("to store")
+    page.route("**/v1/jobs", lambda route: (route.fetch(), route.abort()), times=1)
+    press(page, "Submit")
+    expect(page.locator("#forecast")).to_contain_text("not known whether the job was accepted")
+    press(page, "Submit")
+    expect(page.locator("#submit")).to_be_hidden()
+    assert [job["a"] for job in ann.ask("GET", "/jobs")] == [cohort]

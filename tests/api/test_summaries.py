@@ -1,0 +1,60 @@
+"""The service describes a result, and warns of it, in the words of the Python client."""
+
+from dataclasses import replace
+
+import numpy as np
+
+import kinmul
+from benchmarks.biobank import Biobank
+from kinmul.coordinator.api.summaries import TOO_LARGE
+from tests.api.caller import Caller, genotypes
+from tests.client.support import MISSING, write_bed
+from tests.genotypes.writers import study, write
+
+
+def summary_of(user: Caller, result) -> dict:
+    summary = user.ask("GET", f"/jobs/{result.outline.job}/summary")
+    assert summary["is_complete"]
+    assert (summary["description"], summary["warnings"]) == (result.describe(), result.warnings())
+    return summary
+
+
+def test_each_kind_of_result_has_the_clients_words(ann: Caller, tmp_path):
+    calls, client = genotypes(1, 40, 3000).astype(np.int8), ann.cluster.connect(ann.token)
+    calls[1], calls[4, 9:] = calls[0], MISSING
+    york = client.upload(write_bed(tmp_path / "york.bed", calls), missing="pairwise")
+    given = {"client": client, "missing": "pairwise"}
+    poor, duplicates = summary_of(ann, kinmul.kinship(york, min=0.1, **given))["warnings"]
+    assert "york4 (9 calls)" in poor and "york0 = york1" in duplicates
+    for result in (
+        kinmul.grm(york, sparse=0.1, **given),
+        kinmul.pca(york, 2, train=np.arange(40) > 4, **given),
+    ):
+        assert "york4 (9 calls)" in " ".join(summary_of(ann, result)["warnings"])
+    assert "VanRaden" in summary_of(ann, kinmul.grm(york, method="vanraden", **given))["description"]
+    assert "above 4,000," in summary_of(ann, kinmul.multiply(york, above=4000, **given))["description"]
+
+
+def test_samples_whose_ids_lie_in_blocks_are_named(ann: Caller):
+    bank, client = Biobank(1024), ann.cluster.connect(ann.token)
+    sides = client.upload(bank.source(35_030, 35_050)), client.upload(bank.source(0, 70_000))
+    pairs = client.kinship(*sides, min=0.2).result(120)
+    assert summary_of(ann, pairs)["notes"]["review"]["shared_ids"] == 20
+
+
+def test_a_result_that_is_too_large_to_look_through_says_so(ann: Caller):
+    """Equal samples have five million pairs, which are few bytes as stored and 140 MB expanded."""
+    job = ann.finish(ann.upload(np.tile(genotypes(4, 1, 64), (3200, 1))), reducer="kinship")
+    summary = ann.ask("GET", f"/jobs/{job['id']}/summary")
+    assert (summary["is_complete"], summary["warnings"], summary["notes"]) == (False, [TOO_LARGE], None)
+    assert "64 markers" in summary["description"]
+
+
+def test_a_lookup_counts_the_markers_that_were_compared_and_not_its_panels(ann: Caller, tmp_path):
+    people, client = study(4200, 33_001), ann.cluster.connect(ann.token)
+    few = replace(study(5, 9000, seed=1), markers=people.markers[:9000])
+    panel = client.upload(write(people, tmp_path / "panel.bed"))
+    pairs = kinmul.kinship(panel, write(few, tmp_path / "few.bed"), min=0.1, align=True, client=client)
+    job, summary = client.job(pairs.outline.job), summary_of(ann, pairs)
+    assert job.info.markers == 33_001 and "by position" not in " ".join(summary["warnings"])
+    assert "over 9,000 markers" in summary["description"] and "over 9,000 markers" in job._facts()["kinship"]
