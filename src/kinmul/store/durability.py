@@ -6,7 +6,7 @@ import os
 
 from kinmul.config import Config, Node
 from kinmul.errors import KinmulError
-from kinmul.store import diagnosis, versions
+from kinmul.store import diagnosis, short_loop, versions
 from kinmul.store.client import Store
 from kinmul.store.keys import PROBES
 
@@ -20,7 +20,7 @@ def problems(config: Config) -> list[str]:
         notes = (_note(config, node) for node in config.nodes_of("store"))
         return await asyncio.gather(*notes, *(_problem(config, url) for url in config.store_urls))
 
-    return [problem for problem in asyncio.run(check_all()) if problem]
+    return [problem for problem in short_loop.run(check_all()) if problem]
 
 
 async def announce(config: Config, node: Node, unsynced: str | None, doubt: str = "") -> None:
