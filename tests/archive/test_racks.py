@@ -16,11 +16,11 @@ def test_tables_outlast_a_rack_and_the_last_rack_waits_for_the_store():
             expected = support.one_of_each_kind(cluster, a, b)
             epochs = [each.job.report()["epoch"] for each in expected]
             with cluster.holding():  # so nothing can be computed again
+                later = client.submit(a, b, reuse=False)  # while enough workers can witness it
                 for node in (lost := cluster.workers[::2]):
                     node.wipe()
                 support.assert_exact(cluster, expected[:2])  # the others need the store
             cluster.wait_for_state("down", *lost)
-            later = client.submit(a, b, reuse=False)
             wait_until(lambda: (now := later.report())["stripes_done"] == now["stripes"], "all its stripes")
             assert later.report()["state"] == "running", "its only copies are in one rack"
         with cluster.holding():
@@ -36,10 +36,11 @@ def test_a_table_that_was_made_in_one_rack_is_done_without_the_store_once_it_has
         first, second = cluster.workers[1::2], cluster.workers[::2]
         a, b = support.upload(cluster)
         with support.store_down(cluster):
-            for node in second:
-                node.kill()
-            cluster.wait_for_state("down", *second)
-            job = client.submit(a, b, reuse=False)
+            with cluster.holding():
+                job = client.submit(a, b, reuse=False)  # while enough workers can witness it
+                for node in second:
+                    node.kill()
+                cluster.wait_for_state("down", *second)
             wait_until(lambda: "the archive" in (job.report()["waiting_for"] or ""), "all its tiles")
             support.restart(cluster, *second)
             job.wait(120)

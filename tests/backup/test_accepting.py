@@ -6,11 +6,12 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
+from psycopg.conninfo import make_conninfo
 
 from kinmul.config import External, Node
 from kinmul.coordinator import maintenance
 from kinmul.integrity import accepting, agreement, deletions, marks
-from kinmul.ledger import reconciling
+from kinmul.ledger import connect, reconciling
 from kinmul.ledger.connect import short_connection
 from kinmul.ops import doctor
 from kinmul.ops.backup import transfer
@@ -156,6 +157,42 @@ async def test_a_clone_of_the_disk_under_a_copy_of_the_configuration_is_a_copy(s
     assert ("is a copy" in await site.findings()) == (bucket == "the same")
     await ledger.settle(site.config)
     assert not await site.findings()
+
+
+@pytest.mark.parametrize(
+    ("before", "after", "is_copy"),
+    [
+        ("own", "own standby", False),
+        ("own", "standby own", False),
+        ("standby own", "own", False),
+        ("own standby", "standby own third", False),
+        ("original", "original own", True),
+        ("original standby", "own standby", True),
+    ],
+)
+async def test_hosts_may_be_listed_beside_the_ledger_but_a_clone_among_them_is_a_copy(
+    site: Site, before: str, after: str, is_copy: bool
+):
+    """Only `own` answers. Earlier versions recorded the list of hosts in the very same way."""
+    [own] = connect.addresses(dsn := connect.dsn(site.config))
+    ports = {"own": own["port"], "standby": "1", "third": "2", "original": "3"}
+    for hosts in before.split(), after.split():
+        listed = {"host": ",".join([own["host"]] * len(hosts)), "port": ",".join(map(ports.get, hosts))}
+        external = replace(site.config.external, ledger_dsn=make_conninfo(dsn, **listed))
+        await site.desk.ledger.marks.settle(replace(site.config, external=external))
+        site.desk.server.sql("UPDATE mark_gaps SET run = 'before a restart'")
+    assert ("is a copy" in await site.findings()) == is_copy
+
+
+async def test_what_was_lost_is_known_whatever_the_words_of_the_refusal(site: Site):
+    ledger, prepare = site.desk.ledger.marks, AsyncMock()
+    (down := site.store).keys = AsyncMock(side_effect=marks.Unavailable("no endpoint of the store answered"))
+    await ledger.store_refused("other words")
+    assert await marks.accept_loss(ledger, down, prepare) == "other words"
+    assert prepare.await_args.args[0].of_store
+    site.desk.server.sql("UPDATE marks SET lacking = 'the store is behind the ledger'")  # not by a store node
+    with pytest.raises(marks.Unavailable, match="no endpoint"):
+        await marks.accept_loss(ledger, down)
 
 
 async def test_a_copy_of_ups_folder_does_not_get_the_originals_s3(desk: Desk, monkeypatch):  # noqa: F811

@@ -19,8 +19,8 @@ class Rows:
     compared: str | None = None
     lacking: str | None = None
     gaps: dict[str, tuple[int, int]] = field(default_factory=dict)
-    bystanders: tuple[str, ...] = ()
-    former_bystanders: tuple[str, ...] = ()
+    witnesses: tuple[str, ...] = ()
+    former_witnesses: tuple[str, ...] = ()
     appointed: int = -1
     consulted: str | None = None
     uncrashed: bool = False
@@ -44,9 +44,10 @@ class Rows:
             "compared": self.compared == self.run,
             "changed": self.unmarked_from is not None or self.confirmed > self.stored,
             "is_copy": False,
-            "bystanders": self.bystanders,
-            "former_bystanders": self.former_bystanders,
-            "bystanders_are_new": self.appointed >= self.stored,
+            "store_refusal": None,
+            "witnesses": self.witnesses,
+            "former_witnesses": self.former_witnesses,
+            "witnesses_are_new": self.appointed >= self.stored,
             "consulted": self.consulted == self.run,
         }
         return [{name: getattr(self, name) for name in columns.split()} | derived]
@@ -104,14 +105,14 @@ class Rows:
             )
 
     def _appoint(self, names):
-        if not self.bystanders or (self.consulted == self.run and self.stored > self.appointed):
-            self.bystanders, self.former_bystanders = tuple(names), self.bystanders
+        if not self.witnesses or (self.consulted == self.run and self.stored > self.appointed):
+            self.witnesses, self.former_witnesses = tuple(names), self.witnesses
             self.appointed, self.consulted = self.issued, self.run
         self._uncrashed()
 
     def _consulted(self, heard):
         if self.consulted not in (None, self.run) and (heard or self.uncrashed):
-            self.consulted, self.bystanders = self.run, () if self.uncrashed else self.bystanders
+            self.consulted, self.witnesses = self.run, () if self.uncrashed else self.witnesses
         self._uncrashed()
 
     def _uncrashed(self):

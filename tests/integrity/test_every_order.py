@@ -2,7 +2,8 @@
 
 The real coordinator's code runs on a simulated ledger, a store and three workers. The ledger's machine stops
 or crashes, and starts on its own disk, on a copy from any moment, or on an empty one. The coordinator's
-folder is no help. At each step the store may be away or full, and any of the workers may be away.
+folder is no help. At each step the store may be away or full, and any of the workers may be away. Once
+the ledger lacks a change, any one worker's disk may go back too.
 
 The calls that nobody waits for only add to what workers know, and multiply the states. So longer histories
 take their worst outcome instead: every worker has a vote, and has learnt nothing.
@@ -50,6 +51,7 @@ class State:
     lacks: bool = False  # a confirmed change
     old: tuple[Rows, bool] | None = None  # a copy of the disk, and whether that lacks one
     went_back: bool = False
+    has_an_old_witness: bool = False
     marks: frozenset[str] = frozenset()
     remembered: dict[tuple[str, str], int] = field(default_factory=dict)  # by worker and ledger
     seen: dict[str, int] = field(default_factory=dict)  # by the coordinator's process
@@ -60,7 +62,7 @@ class State:
 
     def role_of(self, worker):
         disks = [self.rows, *(self.old or ())[:1]]
-        named = ((worker in each.bystanders, worker in each.former_bystanders) for each in disks)
+        named = ((worker in each.witnesses, worker in each.former_witnesses) for each in disks)
         return *named, *sorted(
             (key[1], number) for key, number in self.remembered.items() if key[0] == worker
         )
@@ -82,7 +84,7 @@ class State:
 
         disks = of(self.rows, self.rows.run), self.lacks, self.old and (of(self.old[0], "next"), self.old[1])
         memories = *sorted(map(self.role_of, WORKERS)), frozenset(self.seen.items()), self.used, self.marks
-        return self.rows.run, disks, memories, self.went_back, self.numbers
+        return self.rows.run, disks, memories, self.went_back, self.has_an_old_witness, self.numbers
 
     def fork(self):
         other = copy.copy(self)
@@ -151,6 +153,12 @@ class State:
         self.old = copy.copy(self.rows), self.lacks
         self.old[0].uncrashed &= stopped
 
+    def put_back(self, workers):
+        """Their disks go back to the worst moment: they have a vote, and know of no change."""
+        kept = {key: number for key, number in self.remembered.items() if key[0] not in workers}
+        worst = {(name, self.rows.ledger): ON_EVERY_DISK for name in workers if self.tells_newcomers}
+        self.remembered, self.has_an_old_witness = kept | worst, True
+
     def restart(self, end, disk, coordinator):
         run = str(int(self.rows.run) + 1)
         self.rows.uncrashed &= end != "crash"
@@ -172,6 +180,10 @@ async def steps_from(state):
     assert answers or state.went_back, "it does not answer on its own disk, though all nodes are up"
     if int(state.rows.run) == state.most_restarts and not state.lacks:
         return
+    if state.lacks and not state.has_an_old_witness:
+        for worker in WORKERS:
+            (after := state.fork()).put_back(worker)
+            yield f"{worker} goes back", after
     groups = {tuple(sorted(map(state.role_of, group))): group for group in GROUPS}.values()
     for up, store in itertools.product(groups, ["up", "full", "away"]):
         answers = await (after := state.fork()).serve(up, store, changes=False)
@@ -225,10 +237,14 @@ def test_no_order_of_faults_lets_an_old_or_empty_ledger_answer(every_state, limi
     [
         ("integrity.pool_witness.is_consulted", lambda _, heard: bool(heard)),
         ("integrity.pool_witness.is_witnessed", lambda _, told: bool(told)),
-        ("integrity.pool_witness.is_witnessed", lambda at, told: bool(told) and {*told} >= {*at.bystanders}),
+        ("integrity.pool_witness._left_after_one_old_disk", lambda group, told: len({*group} & {*told})),
+        (
+            "integrity.pool_witness.is_witnessed",
+            lambda at, told: len(told) > 1 and {*told} >= {*at.witnesses},
+        ),
         ("ledger.marks.Marks._has_outlived", lambda *_: True),
     ],
-    ids=["one is heard", "one is told", "new ones count at once", "anybody vouches"],
+    ids=["one is heard", "one is told", "half are told", "new ones count at once", "anybody vouches"],
 )
 def test_each_rule_is_needed(every_state, monkeypatch, rule, weaker):
     monkeypatch.setattr(f"kinmul.{rule}", weaker)

@@ -1,5 +1,6 @@
 """The only ledger or store on an old or a new disk does not answer, and one on its own disk does."""
 
+import asyncio
 import shutil
 import subprocess
 from collections.abc import Iterator
@@ -9,7 +10,7 @@ import httpx
 import numpy as np
 import pytest
 
-from kinmul.integrity import memory
+from kinmul.integrity import agreement, memory
 from kinmul.ops import doctor
 from tests.api.caller import Caller, genotypes
 from tests.cluster import KINMUL, Cluster, Node, running, wait_until
@@ -61,6 +62,12 @@ def status(api: Caller) -> int:
 def remembered_by_workers(cluster: Cluster) -> int:
     files = cluster.dir.glob(f"worker-*/worker-*/{memory.FILE}")
     return max((number for file in files for number in memory.read_numbers(file).values()), default=0)
+
+
+def witnesses(cluster: Cluster) -> list[str]:
+    """Those that count by themselves, since a mark has followed their choice."""
+    at = asyncio.run(agreement.run(lambda ledger, _: ledger.position(), cluster.config))
+    return [] if at.witnesses_are_new else at.witnesses
 
 
 def accept_loss(cluster: Cluster) -> str:
@@ -196,6 +203,37 @@ def test_a_ledger_that_has_crashed_waits_for_the_workers_that_may_know_more(clus
     refusal(leaver, "the ledger has gone back")
 
     swap_disk(ledger, disk)
+    ledger.restart()
+    assert status(leaver) == 401
+    cluster.await_healthy()
+
+
+def test_a_witness_that_went_back_with_the_ledger_cannot_hide_a_change(cluster: Cluster, tmp_path: Path):
+    """It is the only witness that is up at first, so the change is not confirmed until the other is back."""
+    ledger, store, leaver = cluster["ledger-0"], cluster["store-0"], Caller.new_user(cluster)
+    (old, sound), revocation = cluster.workers, f"/users/{leaver.name}/token"
+    wait_until(lambda: len(witnesses(cluster)) == 2, "both workers to be the witnesses")
+    store.kill()
+    ledgers_disk, workers_disk = (copy_disk(node, tmp_path / node.name) for node in (ledger, old))
+    sound.kill()
+    answer = Caller(cluster).send("DELETE", revocation)
+    assert answer.status_code == 503 and "neither the store nor enough workers" in answer.text
+    sound.restart()
+    wait_until(lambda: Caller(cluster).send("DELETE", revocation).is_success, "the revocation")
+    for node in *cluster.role("coordinator"), *cluster.workers:
+        node.kill()
+    for node in cluster.role("coordinator"):
+        for file in node.dir / memory.FILE, *cluster.dir.glob(f".{node.name}.*.{memory.FILE}"):
+            file.unlink()
+    swap_disk(ledger, ledgers_disk)
+    swap_disk(old, workers_disk)
+    for node in ledger, store, old, *cluster.role("coordinator"):
+        node.restart()
+    refusal(leaver, "more than half of these workers")
+    sound.restart()
+    refusal(leaver, "the ledger has gone back")
+
+    swap_disk(ledger, ledgers_disk)
     ledger.restart()
     assert status(leaver) == 401
     cluster.await_healthy()

@@ -26,7 +26,7 @@ from kinmul.errors import Refused, Unavailable
 from kinmul.gateway import read_times
 from kinmul.gateway.packing import OwnGateway
 from kinmul.gateway.reading import Reader
-from kinmul.integrity import bystanders, marks
+from kinmul.integrity import marks, worker_witness
 from kinmul.integrity.memory import Memory
 from kinmul.integrity.number_file import FILE
 from kinmul.integrity.pool_witness import PoolWitness
@@ -66,11 +66,11 @@ async def serve(config: Config, node: Node, node_start: str, folder: Path, direc
     ledger.guard()
     engine = Engine(config, node)
     runner = Runner(config, node.name, ledger, store, engine, OwnGateway(folder))
-    witnesses = [each.name for each in config.nodes_of("coordinator")]
+    coordinators = [each.name for each in config.nodes_of("coordinator")]
     memory = Memory(ledger.marks, directory, history.outside(config, node, directory, FILE))
-    pool = PoolWitness(config, node.host, ledger.marks, bystanders.Caller(config), runner)
+    pool = PoolWitness(config, node.host, ledger.marks, worker_witness.Caller(config), runner)
     witness = Witness(
-        ledger.marks, store, memory, node.name, witnesses, None if is_replicated(config) else pool
+        ledger.marks, store, memory, node.name, coordinators, None if is_replicated(config) else pool
     )
     pulse = Pulse(config, node.name)
     gateways = Gateways(config, node, node_start, ledger.segments, lambda name: name in pulse.silent_s)
@@ -85,7 +85,7 @@ async def serve(config: Config, node: Node, node_start: str, folder: Path, direc
                 await _open_the_ledger(service)
                 tasks.create_task(_repeat(maintenance.compare, service))
                 tasks.create_task(_repeat(maintenance.watch, service))
-                if len(witnesses) > 1:
+                if len(coordinators) > 1:
                     tasks.create_task(_repeat(maintenance.hear_witnesses, service))
                     tasks.create_task(_repeat(maintenance.report_to_witnesses, service))
                 if crash := noted_crash(folder):
@@ -94,7 +94,7 @@ async def serve(config: Config, node: Node, node_start: str, folder: Path, direc
                 service.offload.prepare(MIB, completion.read)  # or the first upload would wait a second
                 tasks.create_task(runner.deputies.run(node, folder))
                 tasks.create_task(runner.run())
-                if len(witnesses) > 1:
+                if len(coordinators) > 1:
                     tasks.create_task(pulse.run())
                     tasks.create_task(runner.relieve_the_silent(pulse))
                 for task in (

@@ -3,7 +3,6 @@
 Whatever may have been withdrawn in the lost time is withdrawn again, before the service answers anybody.
 """
 
-import asyncio
 import re
 from dataclasses import dataclass, field
 from functools import partial
@@ -15,6 +14,7 @@ from kinmul.ledger.access import withdrawals
 from kinmul.ledger.connect import short_connection
 from kinmul.ledger.marks import Marks
 from kinmul.ledger.records.scrubbing import SUSPECT_ALL
+from kinmul.store import short_loop
 from kinmul.store.client import Store
 from kinmul.store.keys import DATA, prefix_of
 
@@ -36,7 +36,7 @@ class Accepted:
 
 
 def accept_loss(config: Config, *, keep_access: bool = False) -> Accepted:
-    return asyncio.run(agreement.run(partial(_accept, config, keep_access), config))
+    return short_loop.run(agreement.run(partial(_accept, config, keep_access), config))
 
 
 async def _accept(config: Config, keep_access: bool, ledger: Marks, store: Store) -> Accepted:

@@ -15,6 +15,7 @@ from kinmul.integrity.number_file import FILE, read_numbers
 from kinmul.integrity.pool_witness import hold_against
 from kinmul.ledger.database import Database
 from kinmul.ledger.marks import Marks, awaited_workers
+from kinmul.store import short_loop
 from kinmul.store.client import Store
 from kinmul.store.durability import ROUND_TRIP_S
 from kinmul.supervision import history
@@ -50,7 +51,7 @@ async def despite_outages(step: Callable[[], Awaitable[T]]) -> T:
 def mismatch(config: Config) -> str:
     """What the two lack. It is empty if they agree, or one does not answer."""
     try:
-        asyncio.run(run(marks.compare, config))
+        short_loop.run(run(marks.compare, config))
     except Unavailable as error:
         return in_full(config, error) if isinstance(error, marks.Mismatch) else ""
     return ""
@@ -69,22 +70,22 @@ def known_mismatch(config: Config) -> str:
         return ""
 
     with contextlib.suppress(Unavailable):
-        return asyncio.run(run(find, config))
+        return short_loop.run(run(find, config))
     return ""
 
 
 def in_full(config: Config, found: marks.Mismatch) -> str:
     """With the store's loss beside the ledger's, if it has one and answers."""
     with contextlib.suppress(Unavailable):
-        return asyncio.run(run(partial(marks.in_full, found=found), config))
+        return short_loop.run(run(partial(marks.in_full, found=found), config)).description
     return str(found)
 
 
 def awaited_witnesses(config: Config) -> str:
     """Which workers a ledger that has crashed waits for, if any."""
     with contextlib.suppress(Unavailable):
-        at = asyncio.run(run(lambda ledger, _: ledger.position(), config))
-        return awaited_workers(at) if at.awaits_bystanders else ""
+        at = short_loop.run(run(lambda ledger, _: ledger.position(), config))
+        return awaited_workers(at) if at.awaits_witnesses else ""
     return ""
 
 
@@ -92,19 +93,19 @@ def consult_folders(config: Config, folders: Collection[Path]) -> None:
     """Reads what workers remember from their folders, if a ledger that has crashed waits for their word."""
 
     async def consult(ledger: Marks, _: Store) -> None:
-        if (at := await ledger.position()).awaits_bystanders:
+        if (at := await ledger.position()).awaits_witnesses:
             found = [(read_numbers(folder / FILE).get(at.ledger, 0), folder.name) for folder in folders]
             await hold_against(ledger, at, {name: number for number, name in sorted(found)})
 
     with contextlib.suppress(Unavailable):
-        asyncio.run(run(consult, config))
+        short_loop.run(run(consult, config))
 
 
 def refuse_if_emptied(config: Config, node: Node, directory: Path) -> None:
     """For a store that has no data and no replica to catch up from. It starts once its loss is accepted."""
     if (marker := history.held_data(config, node, directory)) and _has_ledger(config):
         with contextlib.suppress(Unavailable):
-            if not asyncio.run(run(lambda ledger, _: marks.note_empty_store(ledger), config)):
+            if not short_loop.run(run(lambda ledger, _: marks.note_empty_store(ledger), config)):
                 marker.unlink()
     history.refuse_if_emptied(config, node, directory)
 
@@ -129,4 +130,4 @@ def refuse_if_behind(config: Config, node: Node) -> None:
 
     if _has_ledger(config):
         with contextlib.suppress(Unavailable):
-            asyncio.run(run(check, config))
+            short_loop.run(run(check, config))

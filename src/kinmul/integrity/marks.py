@@ -8,7 +8,8 @@ that it is stored. However that is interrupted, and however late a request is, t
   proves nothing, since a PUT that was under way may have reached the old disk.
 
 While the store can take no mark, coordinators and some workers remember the last number, also on disk.
-No key is used twice, and only marks before the recorded one are deleted. See journal/marks.md.
+No key is used twice, and only marks before the recorded one are deleted. docs/old-disks.md explains it
+to operators, and journal/marks.md has the argument.
 """
 
 import contextlib
@@ -23,8 +24,7 @@ from kinmul.ledger.witnessing import Position
 from kinmul.store.client import Missing, Store
 from kinmul.store.keys import MARKS
 
-REMEDY = "back, or give that up with `kinmul accept-loss --config FILE`; see docs/failures.md"
-_STORE_IS_BEHIND = "the store is behind the ledger"
+REMEDY = "back, or give that up with `kinmul accept-loss --config FILE`; see docs/old-disks.md"
 _IS_A_COPY = (
     "the ledger is a copy, or has moved to another database: it could delete what the original keeps in the "
     "bucket. Nothing is answered or deleted. For a trial, restore a backup into a new database and bucket. "
@@ -64,7 +64,7 @@ class Mark(NamedTuple):
 
 async def compare(ledger: Marks, store: Store) -> tuple[Position, list[Mark]]:
     """Raises `Mismatch`, but only on answers from both. It stores nothing, so a full store passes."""
-    if (at := await ledger.position()).awaits_bystanders:
+    if (at := await ledger.position()).awaits_witnesses:
         await ledger.dismiss_if_stopped(at)
         at = await ledger.position()
     if why := recalled(at):
@@ -80,24 +80,32 @@ async def compare(ledger: Marks, store: Store) -> tuple[Position, list[Mark]]:
             raise LedgerBehind(now, newest)
         if lacks and now.stored == at.stored:
             raise StoreBehind(await _store_lacks(ledger, at, held))
-    if at.awaits_bystanders:
+    if at.awaits_witnesses:
         raise Unwitnessed(awaited_workers(at))
     return at, held
 
 
-async def in_full(ledger: Marks, store: Store, found: Mismatch) -> str:
-    """For the operator. A comparison ends at the ledger's loss, though the store may have one too."""
+class Findings(NamedTuple):
+    """All that is wrong between the ledger and the store, in words for the operator."""
+
+    description: str
+    store_is_behind: bool
+
+
+async def in_full(ledger: Marks, store: Store, found: Mismatch) -> Findings:
+    """Adds the store's loss to the ledger's, if it has one too. A comparison ends at the first it finds."""
     if isinstance(found, StoreBehind):
-        return str(found)
+        return Findings(str(found), store_is_behind=True)
     at = await ledger.position()
     held = await _held(store, at)
     # A store that is further on than this ledger has deleted the mark that it recorded, and rightly so.
     further_on = any(each.number > max(at.last_mark, at.stored) for each in held)
     if not at.stored or further_on or await _has(store, held, at):
-        return str(found)
+        return Findings(str(found), store_is_behind=False)
     of_ledger, _, advice = str(found).partition(". ")
     of_store = (await _store_lacks(ledger, at, held)).partition(". ")[0]
-    return f"{of_ledger}; and {of_store}. If you have the store's newest disk, put that back first. {advice}"
+    both = f"{of_ledger}; and {of_store}. If you have the store's newest disk, put that back first. {advice}"
+    return Findings(both, store_is_behind=True)
 
 
 async def approve(ledger: Marks, store: Store) -> tuple[Position, list[Mark]]:
@@ -148,19 +156,19 @@ async def accept_loss(
         await compare(ledger, store)
         return ""
     except Mismatch as error:
-        description = await in_full(ledger, store, error)
+        description, of_store = await in_full(ledger, store, error)
         newest = max((each.number for each in await _held(store, at)), default=0)
     except Unwitnessed:
-        description = f"any change that only these workers remember: {', '.join(at.bystanders)}"
-        newest, is_in_doubt = 0, True
+        description = f"any change that only these workers remember: {', '.join(at.witnesses)}"
+        newest, of_store, is_in_doubt = 0, False, True
     except Unavailable:
-        if not (at.lacking and at.lacking.startswith(_STORE_IS_BEHIND)):
+        if not at.store_refusal:
             raise
         # The store has refused to start, and gets its mark once it has.
-        description, newest, store_answers = at.lacking, 0, False
+        description, newest, of_store, store_answers = at.store_refusal, 0, True, False
     went_back = is_in_doubt or max(newest, at.recalled) > at.last_mark
     if prepare:
-        await prepare(Loss(description, at, of_store=_STORE_IS_BEHIND in description, of_ledger=went_back))
+        await prepare(Loss(description, at, of_store=of_store, of_ledger=went_back))
     await ledger.accept(at, newest, went_back=went_back)
     if store_answers:
         with contextlib.suppress(Unwitnessed):  # only the store's loss was accepted
@@ -243,7 +251,7 @@ async def _store_lacks(ledger: Marks, at: Position, held: list[Mark]) -> str:
     since = max((each.number for each in held if each.number < at.stored), default=0)
     cohorts, tables = await ledger.made_since(since)
     return (
-        f"{_STORE_IS_BEHIND}, as on an old or a new disk: it lacks what was stored from "
+        f"the store is behind the ledger, as on an old or a new disk: it lacks what was stored from "
         f"{_when(since)} to {_when(at.stored)}, which may be all of {_some(cohorts, 'cohorts')} and "
         f"{_some(tables, 'tables')}, and whatever older ones were copied, archived or repaired then. "
         f"Nothing is answered or deleted. Put the store's newest disk {REMEDY}"

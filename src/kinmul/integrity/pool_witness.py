@@ -1,7 +1,11 @@
 """Which workers remember the changes that the store has not marked, and when their word is enough.
 
-The ledger names them. Half of them must have a change's number before it is confirmed, and after a crash more
-than half must be heard before the ledger is used. So one who is heard knows of every such change.
+The ledger names N workers as its witnesses. A change without a mark is confirmed once W of them have synced
+its number, and a ledger that has crashed is used once R of them have been heard. Those two sets share at
+least W + R - N witnesses. One of these may be on an old disk too, so W + R must be at least N + 2.
+
+R is a bare majority, since a wait after a crash stops the whole service. So W is one more than half, rounded
+up. Too few for W only leave a change to wait for its mark. See docs/old-disks.md.
 """
 
 import asyncio
@@ -13,13 +17,13 @@ from urllib.parse import urlsplit
 
 from kinmul.config import Config
 from kinmul.errors import Unavailable
-from kinmul.integrity.bystanders import Caller
+from kinmul.integrity.worker_witness import Caller
 from kinmul.ledger.marks import Marks, now
 from kinmul.ledger.witnessing import Position
-from kinmul.planning.topology import rack_of, spread
+from kinmul.planning.topology import spread
 from kinmul.protocol.members import Member
 
-BYSTANDERS = 6  # at most. It is even, so that each of two racks can have half
+WITNESSES = 6  # at most
 CALLS_A_ROUND = 32  # to workers that have joined, so that a large pool does not hold a coordinator up
 ABSENT_S = 10.0  # after which one is dismissed even if no other worker can take its place
 _FROM_PROTOCOL = 19
@@ -32,28 +36,34 @@ class Workers(Protocol):
     def answering_workers(self) -> Mapping[str, Member]: ...
 
 
-def is_witnessed(at: Position, told: Collection[str]) -> bool:
-    """Whether enough workers know of a change, for every disk that would still agree with the store."""
-    groups = [at.bystanders, at.former_bystanders] if at.bystanders_are_new else [at.bystanders]
-    return all(group and 2 * len({*group} & {*told}) >= len(group) for group in groups)
+def is_witnessed(at: Position, told: Mapping[str, str]) -> bool:
+    """Whether enough witnesses know of a change. `told` names the disk of each one that does.
+
+    Until a mark follows a new choice of witnesses, the store would accept an old ledger that names the former
+    ones. So both groups must know.
+    """
+    groups = [at.witnesses, at.former_witnesses] if at.witnesses_are_new else [at.witnesses]
+    return all(group and 2 * _left_after_one_old_disk(group, told) >= len(group) for group in groups)
+
+
+def _left_after_one_old_disk(group: Collection[str], told: Mapping[str, str]) -> int:
+    """How many of the group still know of the change if the disk with the most of them goes back."""
+    on_disk = Counter(told[name] for name in group if name in told)
+    return on_disk.total() - max(on_disk.values(), default=0)
 
 
 def is_consulted(at: Position, remembered: Mapping[str, int]) -> bool:
-    """One that remembers no number may be on an empty disk. It has no vote while another is not heard."""
-    numbers = [remembered[name] for name in at.bystanders if name in remembered]
-    return len(numbers) == len(at.bystanders) or 2 * sum(map(bool, numbers)) > len(at.bystanders)
+    """Whether enough witnesses have been heard after a crash: all of them, or a majority with a number.
+
+    A witness that remembers no number may be on an empty disk, so it does not count towards the majority.
+    """
+    numbers = [remembered[name] for name in at.witnesses if name in remembered]
+    return len(numbers) == len(at.witnesses) or 2 * sum(map(bool, numbers)) > len(at.witnesses)
 
 
 def choose(preferred: Iterable[Member]) -> list[str]:
-    """Spreads them over racks and machines. If there are several racks, none gets more than half."""
-    in_rack, turns = Counter[str](), dict[str, int]()
-    for worker in spread(preferred):
-        in_rack[rack_of(worker)] += 1
-        turns[worker.name] = in_rack[rack_of(worker)]
-    sizes = sorted(in_rack.values())
-    most = sum(sizes[:-1]) or BYSTANDERS  # of the largest rack: as many as all others have
-    in_turn = sorted((name for name in turns if turns[name] <= most), key=turns.__getitem__)
-    return sorted(in_turn[:BYSTANDERS])
+    """Returns the workers that are to be the witnesses, on as many machines and racks as possible."""
+    return sorted(worker.name for worker in spread(preferred)[:WITNESSES])
 
 
 class PoolWitness:
@@ -72,35 +82,35 @@ class PoolWitness:
     async def review(self, at: Position) -> bool:
         """Replaces those that do not answer. True if a mark is needed before the present ones count."""
         answering = self._answering()
-        absent = (name for name in at.bystanders if name not in answering)
+        absent = (name for name in at.witnesses if name not in answering)
         self._absent_since = {name: self._absent_since.get(name, now()) for name in absent}
         awaited = [name for name, since in self._absent_since.items() if now() - since < ABSENT_S]
-        able = sorted(answering.values(), key=lambda each: (each.name not in at.bystanders, each.name))
+        able = sorted(answering.values(), key=lambda each: (each.name not in at.witnesses, each.name))
         able += await self._find(awaited)
         apart = [each for each in able if _machine(each.host) != self._ledgers_machine]
         chosen = choose(able if self._is_one_machine and not apart else apart)
-        if chosen != at.bystanders:
+        if chosen != at.witnesses:
             await self._ledger.appoint(at, chosen)
-        return chosen != at.bystanders or at.bystanders_are_new
+        return chosen != at.witnesses or at.witnesses_are_new
 
     async def tell(self, at: Position, *, insist: bool) -> bool:
         """True once enough of them remember the ledger's last number. The other calls go on by themselves.
 
         With `insist`, those that have not answered lately are called too, if the others are too few.
         """
-        names, answering = {*at.bystanders, *at.former_bystanders}, self._workers.answering_workers()
+        names, answering = {*at.witnesses, *at.former_witnesses}, self._workers.answering_workers()
         workers = [answering[name] for name in names & answering.keys()]
-        if not is_witnessed(at, answering):
-            if not insist:
-                return False
+        if insist and not is_witnessed(at, self._disks(workers)):
             workers += await self._find(names - answering.keys() - {*self.calls.values()})
-        calls = {self._call(each, at): each.name for each in workers}
-        waiting, told = {*calls}, set[str]()
+        calls = {self._call(each, at): each for each in workers}
+        if not is_witnessed(at, self._disks(workers)):
+            return False
+        waiting, told = {*calls}, dict[str, str]()
         while waiting and not is_witnessed(at, told):
             done, waiting = await asyncio.wait(waiting, return_when=asyncio.FIRST_COMPLETED)
             if any(call.result() is False for call in done):
                 return False
-            told |= {calls[call] for call in done if call.result()}
+            told |= self._disks(calls[call] for call in done if call.result())
         return is_witnessed(at, told)
 
     def tell_newcomers(self, at: Position) -> None:
@@ -112,17 +122,27 @@ class PoolWitness:
         self._told &= {(at.run, each.actor) for each in answering.values()}
         new = [name for name, each in answering.items() if (at.run, each.actor) not in self._told]
         self._attempts = Counter({name: self._attempts[name] for name in new})
-        due = sorted({*new} - called, key=lambda name: (name not in at.bystanders, self._attempts[name]))
+        due = sorted({*new} - called, key=lambda name: (name not in at.witnesses, self._attempts[name]))
         for name in due[:CALLS_A_ROUND]:
             self._attempts[name] += 1
             self._call(answering[name], at)
 
     async def consult(self, at: Position) -> None:
         """Holds a ledger that has crashed against what they remember."""
-        workers = await self._find(at.bystanders)
+        workers = await self._find(at.witnesses)
         numbers = await asyncio.gather(*(self._caller.exchange(each, at.ledger, 0) for each in workers))
         answers = zip(workers, numbers, strict=True)
         await hold_against(self._ledger, at, {each.name: had for each, had in answers if had is not None})
+
+    def _disks(self, workers: Iterable[Member]) -> dict[str, str]:
+        """Names each worker's disk. The workers of a machine go back together, so they count as one disk.
+
+        On the ledger's own machine each worker's folder counts, since such a cluster has no other disk.
+        """
+        return {
+            each.name: each.name if _machine(each.host) == self._ledgers_machine else each.machine
+            for each in workers
+        }
 
     def _answering(self) -> dict[str, Member]:
         answering = self._workers.answering_workers()

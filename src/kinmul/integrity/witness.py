@@ -40,13 +40,13 @@ class Witness:
         store: Store,
         memory: Memory | None = None,
         name: str = "",
-        witnesses: Collection[str] = (),
+        coordinators: Collection[str] = (),
         pool: PoolWitness | None = None,
     ) -> None:
         """With a `pool`, the coordinators' word is not enough for a note: workers must know of it too."""
         self._pool = pool
         self._ledger, self._store, self._memory = ledger, store, memory
-        self._name, self._others = name, {*witnesses} - {name}
+        self._name, self._others = name, {*coordinators} - {name}
         self._state = ledger.state
         self._asked = asyncio.Event()  # for a report
         self._waiting: dict[Change, asyncio.Future[str]] = {}
@@ -127,7 +127,7 @@ class Witness:
                 await self._apply_recorded_mismatch()
 
     async def listen(self) -> None:
-        """Hears the other witnesses, until the connection to the ledger is lost."""
+        """Hears the other coordinators, until the connection to the ledger is lost."""
         async for report in self._ledger.reports():
             if report.run:
                 self._state.heard(report)
@@ -153,8 +153,8 @@ class Witness:
         await self._apply_recorded_mismatch()
         at, held = await marks.approve(self._ledger, self._store)
         self._state.compared("")
-        has_new_bystanders = self._pool and await self._pool.review(at)
-        if this.owed or at.changed or has_new_bystanders:
+        has_new_witnesses = self._pool and await self._pool.review(at)
+        if this.owed or at.changed or has_new_witnesses:
             this.written = await marks.write(self._ledger, self._store, at)
             if not this.written:  # the store is full
                 if self._pool and this.changes:
@@ -172,9 +172,9 @@ class Witness:
             log.info("old marks are left for a later round: %s", error)
 
     async def _apply_recorded_mismatch(self) -> None:
-        if (at := await self._ledger.position()).awaits_bystanders:
+        if (at := await self._ledger.position()).awaits_witnesses:
             await self._ledger.consulted(at)
-            if self._pool and (at := await self._ledger.position()).awaits_bystanders:
+            if self._pool and (at := await self._ledger.position()).awaits_witnesses:
                 await self._pool.consult(at)
                 at = await self._ledger.position()
         self._state.found_on_record(marks.recalled(at) or at.lacking or "")

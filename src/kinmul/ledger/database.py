@@ -19,7 +19,7 @@ from kinmul.config import Config
 from kinmul.errors import Unavailable
 from kinmul.ledger import connect, session
 from kinmul.ledger.fairness import Crowded, FairSlots
-from kinmul.ledger.primary import Primary
+from kinmul.ledger.primary import Address, Primary
 
 DEADLINE_S = 5.0
 POLL_S = 0.05  # behind a pooler, in place of notifications
@@ -56,6 +56,11 @@ class Database:
         self._slots = FairSlots(size)
         self._idle: list[Connection] = []
         self._abandoned: set[asyncio.Task[Any]] = set()
+
+    @property
+    def server(self) -> Address:
+        """The host, hostaddr and port of the server to which the last connection was made."""
+        return self._primary.reached
 
     async def run(
         self,

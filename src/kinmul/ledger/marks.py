@@ -6,13 +6,14 @@ from collections import Counter
 from collections.abc import AsyncIterator, Callable, Collection
 
 import msgspec
-from psycopg.conninfo import conninfo_to_dict
+from psycopg.conninfo import conninfo_to_dict, make_conninfo
 from psycopg.errors import UndefinedColumn, UndefinedTable
 
 from kinmul.config import Config
 from kinmul.errors import Unavailable
-from kinmul.ledger.connect import is_replicated, short_connection
+from kinmul.ledger.connect import addresses, is_replicated, short_connection
 from kinmul.ledger.database import Connection, Database, as_json
+from kinmul.ledger.primary import Address
 from kinmul.ledger.schema import LEDGER_NAME, NoTables
 from kinmul.ledger.witnessing import MarkState, Position, Report
 from kinmul.protocol.members import Member
@@ -45,9 +46,11 @@ _GAPS = "(SELECT low, high FROM mark_gaps ORDER BY high DESC LIMIT 16) AS gaps"
 _UNMARKED_FROM = "(to_jsonb(marks) ->> 'unmarked_from')::bigint"
 _LAST_CONFIRMED = "coalesce((to_jsonb(marks) ->> 'confirmed')::bigint, 0)"
 _IS_COPY = "to_jsonb(marks) ->> 'new_home' IS NOT NULL"
-_BYSTANDERS = f"""coalesce(to_jsonb(marks) -> 'bystanders', '[]') AS bystanders,
-    coalesce(to_jsonb(marks) -> 'former_bystanders', '[]') AS former_bystanders,
-    coalesce((to_jsonb(marks) ->> 'appointed')::bigint >= stored, false) AS bystanders_are_new,
+_STORE_REFUSAL = "CASE WHEN to_jsonb(marks) ->> 'store_refusal' = lacking THEN lacking END"
+# The witnesses are kept in the column `bystanders`, a name that coordinators of the last version still use.
+_WITNESSES = f"""coalesce(to_jsonb(marks) -> 'bystanders', '[]') AS witnesses,
+    coalesce(to_jsonb(marks) -> 'former_bystanders', '[]') AS former_witnesses,
+    coalesce((to_jsonb(marks) ->> 'appointed')::bigint >= stored, false) AS witnesses_are_new,
     to_jsonb(marks) ->> 'consulted' IS NOT DISTINCT FROM {_RUN} AS consulted"""
 _LAST_MARK = f"least(unverified_from, {_UNMARKED_FROM}, issued)"
 
@@ -56,7 +59,7 @@ SELECT {LEDGER_NAME} AS ledger, {_RUN} AS run, issued, stored, recalled, {IS_COM
     unverified_from, {_LAST_MARK} AS last_mark, ARRAY(SELECT ARRAY[low, high] FROM {_GAPS}) AS gaps,
     coalesce((SELECT {_microseconds("at")} FROM audit ORDER BY id DESC LIMIT 1) > stored, false)
         OR {_UNMARKED_FROM} IS NOT NULL OR {_LAST_CONFIRMED} > stored AS changed, {_IS_COPY} AS is_copy,
-    {_BYSTANDERS}
+    {_STORE_REFUSAL} AS store_refusal, {_WITNESSES}
 FROM marks WHERE only_row
 """
 _ADMITS = f"""
@@ -103,6 +106,7 @@ UPDATE marks SET lacking = %(why)s, compared = NULL
 WHERE {_SAME_RUN} AND (NOT {IS_COMPARED} OR unverified_from IS NOT NULL) AND lacking IS NULL
     AND {_LAST_MARK} = %(last_mark)s
 """
+_STORE_REFUSED = "UPDATE marks SET lacking = %(why)s, store_refusal = %(why)s WHERE only_row"
 _RECALL = f"""
 UPDATE marks SET recalled = greatest(recalled, %(number)s), compared = NULL
 WHERE {_SAME_RUN} RETURNING recalled
@@ -125,7 +129,7 @@ UPDATE marks SET bystanders = %(names)s::text[], former_bystanders = bystanders,
     consulted = %(run)s
 WHERE {_SAME_RUN} AND (bystanders = '{{}}' OR consulted = %(run)s AND stored > appointed);
 {_UNCRASHED}"""
-# A disk that was stopped cleanly has all the changes of its run. Its bystanders are dismissed, so that a
+# A disk that was stopped cleanly has all the changes of its run. Its witnesses are dismissed, so that a
 # later run confirms nothing before it has stored a mark, by which this disk would be known as old.
 _WAS_STOPPED = f"EXISTS (SELECT FROM uncrashed WHERE database = {_DATABASE})"
 _CONSULTED = f"""
@@ -207,7 +211,7 @@ UPDATE jobs SET epoch = epoch + {EPOCHS_LOST}, lease_until = NULL WHERE active A
 def awaited_workers(at: Position) -> str:
     return (
         "the ledger has started anew after a crash, and is not used until more than half of these workers "
-        f"have shown a coordinator that it lacks nothing: {', '.join(at.bystanders)}. Start them"
+        f"have shown a coordinator that it lacks nothing: {', '.join(at.witnesses)}. Start them"
     )
 
 
@@ -272,11 +276,11 @@ class Marks:
         return await self._database.read(Member, sql, {"names": list(names)})
 
     async def appoint(self, at: Position, names: list[str]) -> None:
-        """Makes these workers the bystanders, unless the present ones still wait for their first mark."""
+        """Makes these workers the witnesses, unless the present ones still wait for their first mark."""
         await self._database.run(_APPOINT, {"run": at.run, "names": names})
 
     async def consulted(self, at: Position, *, were_heard: bool = False) -> None:
-        """Ends the wait for the bystanders if they `were_heard`, or can know of nothing that it lacks."""
+        """Ends the wait for the witnesses if they `were_heard`, or can know of nothing that it lacks."""
         await self._database.run(_CONSULTED, {"run": at.run, "heard": were_heard or self._has_outlived(at)})
 
     async def dismiss_if_stopped(self, at: Position) -> None:
@@ -313,7 +317,7 @@ class Marks:
     async def note(self, asker: str = "", *, early: bool = False) -> Position:
         """Issues a number that gets no mark, if this coordinator may use the ledger.
 
-        With its name as `asker`, the other witnesses are asked to report. One that is `early`, before the
+        With its name as `asker`, the other coordinators are asked to report. One that is `early`, before the
         store has had its time, needs a ledger that has really been compared with the store.
         """
         request = asker and as_json(Report(asker))
@@ -321,11 +325,11 @@ class Marks:
         return await self._issue(_NOTE, values)
 
     async def report(self, report: Report) -> None:
-        """Tells the other witnesses, unless that run has ended."""
+        """Tells the other coordinators, unless that run has ended."""
         await self._database.run(_REPORT, msgspec.structs.asdict(report), confirm=False)
 
     async def reports(self) -> AsyncIterator[Report]:
-        """What the witnesses say, until the connection is lost."""
+        """What the coordinators say, until the connection is lost."""
         async for payload in self._database.listen("witnessed"):
             yield msgspec.json.decode(payload, type=Report)
 
@@ -343,7 +347,12 @@ class Marks:
         return row["cohorts"], row["tables"]
 
     async def store_refused(self, why: str) -> None:
-        await self._database.run("UPDATE marks SET lacking = %(why)s WHERE only_row", {"why": why})
+        """Records why a store node does not start, for those who cannot ask it."""
+        values = {"why": why}
+        try:
+            await self._database.run(_STORE_REFUSED, values)
+        except UndefinedColumn:  # no coordinator has migrated the ledger yet. The migration fills the column
+            await self._database.run("UPDATE marks SET lacking = %(why)s WHERE only_row", values)
 
     async def dispute(self, at: Position, why: str) -> None:
         """Tells those who cannot reach the store that the ledger is behind it, until the two agree."""
@@ -371,18 +380,26 @@ class Marks:
         """
         address = _address(config)
         if config.external.ledger_dsn:
-            return [address]
+            return [address, *await self._earlier_lists_with_this_server(address)]
         if not address.startswith("127.") or is_replicated(config):
             return address.split()
         [row] = await self._database.run("SHOW data_directory")
         folder = f"{socket.gethostname()}:{row['data_directory']}"
         return [folder] if config.external.store_urls else [folder, address]
 
+    async def _earlier_lists_with_this_server(self, address: str) -> list[str]:
+        """Returns the recorded addresses that name the server which answers now, alone or beside others.
+
+        So an operator may add, remove and reorder the hosts. A clone that is listed beside them is still new.
+        """
+        [row] = await self._database.run("SELECT places FROM marks WHERE only_row")
+        return [place for place in row["places"] if _names(place, self._database.server, address)]
+
     async def _vouch(self) -> None:
         """Lets the ledger be used without the store. It is compared as soon as that answers."""
         at = await self.position()
         if self._has_outlived(at):
-            if at.awaits_bystanders:
+            if at.awaits_witnesses:
                 await self.consulted(at)
             await self._database.run(_VOUCH, {"run": at.run})
 
@@ -404,7 +421,7 @@ class Marks:
             raise NoTables from None
         if not found:
             raise Unavailable(_STARTED_ANEW)
-        self._why_unused = awaited_workers(at) if (at := found[0]).awaits_bystanders else _AWAITS_THE_STORE
+        self._why_unused = awaited_workers(at) if (at := found[0]).awaits_witnesses else _AWAITS_THE_STORE
         if not (lost := self.state.read(at, before)):
             self.on_seen()
             return at
@@ -435,6 +452,21 @@ def _address(config: Config) -> str:
     return " ".join(
         str(given.get(part, "")) for part in ("service", "host", "hostaddr", "port", "dbname", "options")
     )
+
+
+def _names(place: str, server: Address, address: str) -> bool:
+    """Whether a recorded place is the same database as `address`, and has this server among its hosts."""
+    recorded, present = place.split(" ", 4), address.split(" ", 4)
+    if (recorded[0], recorded[4:]) != (present[0], present[4:]):  # the service, the database and its options
+        return False
+    lists = zip(("host", "hostaddr", "port"), recorded[1:4], strict=True)
+    listed = addresses(make_conninfo(**{name: value for name, value in lists if value}))
+    return _with_port(server) in map(_with_port, listed)
+
+
+def _with_port(server: Address) -> Address:
+    """A URL that lists several hosts leaves PostgreSQL's default port blank."""
+    return {**server, "port": server["port"] or "5432"}
 
 
 async def _admits(connection: Connection, seen: Counter[str]) -> bool:

@@ -31,6 +31,7 @@ class Primary:
     def __init__(self, config: Config) -> None:
         self._config = config
         self._addresses: list[dict[str, str]] = []
+        self.reached: Address = {}  # where it was last found, as the configuration lists it
         self._connections: WeakSet[AsyncConnection] = WeakSet()
         self._calls = 0  # under way
         self._silent_since = 0.0
@@ -99,7 +100,9 @@ class Primary:
     async def _open(self, address: Address) -> AsyncConnection:
         """Connects to one host, whose name may stand for several servers. A standby refuses."""
         dsn, servers = connect.dsn(self._config), await conninfo_attempts_async(address)
-        return await _first(AsyncConnection.open(dsn, **each) for each in servers)
+        connection = await _first(AsyncConnection.open(dsn, **each) for each in servers)
+        self.reached = address
+        return connection
 
 
 def _cut(connection: AsyncConnection) -> None:

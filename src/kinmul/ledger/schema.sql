@@ -572,6 +572,7 @@ CREATE TABLE marks (
     consulted text,
     places text[] DEFAULT '{}'::text[] NOT NULL,
     buckets text[] DEFAULT '{}'::text[] NOT NULL,
+    store_refusal text,
     CONSTRAINT marks_only_row_check CHECK (only_row)
 )
 WITH (fillfactor='10');

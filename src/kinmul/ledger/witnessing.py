@@ -15,28 +15,29 @@ CONFIRMED = ""  # as the answer to a change. Any other says why it cannot be
 
 
 class Position(msgspec.Struct, frozen=True):
-    """One reading of the ledger's record of the marks. Its migrations explain the columns."""
+    """One reading of the ledger's record of the marks."""
 
-    ledger: str
-    run: str
-    issued: int
-    stored: int
-    recalled: int
-    unverified_from: int | None
+    ledger: str  # its name, which its standbys and the copies of its disk share
+    run: str  # changes whenever the ledger may have gone back: at a restart, a failover or a reload
+    issued: int  # the last number that it has issued
+    stored: int  # the last number whose mark is known to be in the store
+    recalled: int  # the greatest number that somebody remembers and that this ledger was found to lack
+    unverified_from: int | None  # `issued` when it came into use without the store, until they are compared
     last_mark: int  # the latest that the store may hold. Numbers issued without its answer do not raise it
-    gaps: list[tuple[int, int]]
-    compared: bool  # in this run
-    lacking: str | None
+    gaps: list[tuple[int, int]]  # no number strictly within one was issued: each run begins with a leap
+    compared: bool  # with the store, in this run
+    lacking: str | None  # what the ledger or the store was found to lack, until the two agree again
     changed: bool  # since the stored mark
     is_copy: bool = False  # or has moved, and the operator has not said which
-    bystanders: list[str] = []
-    former_bystanders: list[str] = []
-    bystanders_are_new: bool = False  # no mark has been stored since they were chosen
-    consulted: bool = False  # in this run
+    store_refusal: str | None = None  # `lacking`, if it was a store node that wrote it and did not start
+    witnesses: list[str] = []  # the workers that remember changes without a mark
+    former_witnesses: list[str] = []  # those before them
+    witnesses_are_new: bool = False  # no mark has been stored since they were chosen
+    consulted: bool = False  # enough witnesses have been heard in this run, or none had to be
 
     @property
-    def awaits_bystanders(self) -> bool:
-        return bool(self.bystanders) and not self.consulted
+    def awaits_witnesses(self) -> bool:
+        return bool(self.witnesses) and not self.consulted
 
     @property
     def went_back(self) -> bool:
@@ -54,7 +55,7 @@ class Recall(NamedTuple):
 
 
 class Report(msgspec.Struct, frozen=True):
-    """A witness has synced this number of that run. One without a run asks the others for their reports."""
+    """A coordinator has synced this number of that run. One without a run asks the others to report."""
 
     name: str
     run: str = ""
@@ -188,7 +189,7 @@ class MarkState:
         self._reports[report.name] = report
 
     def answer(self, change: Change, others: Collection[str]) -> str | None:
-        """`CONFIRMED`, why it cannot be, or None while it must wait. `others` are the other witnesses."""
+        """`CONFIRMED`, why it cannot be, or None while it must wait. `others` are the other coordinators."""
         if self.refusal:
             return self.refusal
         if note := change.note:

@@ -39,6 +39,7 @@ from kinmul.ops.admin import admin_client
 from kinmul.ops.nodes.ray_node import Drivers, self_certified
 from kinmul.protocol.tasks import PROTOCOL
 from kinmul.store import durability as store_durability
+from kinmul.store import short_loop
 from kinmul.store.client import Store
 from kinmul.supervision import ports
 
@@ -151,13 +152,13 @@ def _bucket(config: Config) -> list[str]:
                 raise
 
     try:
-        asyncio.run(check())
+        short_loop.run(check())
     except ForeignBucket as error:
         return [str(error)]
     except marks.Mismatch as error:
         return [agreement.in_full(config, error)]
     except marks.Unwitnessed as error:
-        return [f"{error}. If they are gone for good, run `kinmul accept-loss`; see docs/failures.md"]
+        return [f"{error}. If they are gone for good, run `kinmul accept-loss`; see docs/old-disks.md"]
     return []
 
 

@@ -20,7 +20,7 @@ from kinmul.arithmetic import kernel
 from kinmul.check import trial
 from kinmul.config import Config
 from kinmul.data import chunks
-from kinmul.integrity.bystanders import Bystander
+from kinmul.integrity.worker_witness import WorkerWitness
 from kinmul.net import calls, http, tls
 from kinmul.planning.memory import MemoryBudget
 from kinmul.planning.pool import threads_for
@@ -137,7 +137,7 @@ class Worker:
             calls.Answerer(actor, self.handle),
             self._confirmations,
             self._steps,
-            Bystander(self._config, site.directory),
+            WorkerWitness(self._config, site.directory),
         )
         port = await self._server.start(site.host, site.port)
         self._watching = asyncio.create_task(self._look_for_news())
@@ -338,11 +338,11 @@ def _server(
     answerer: calls.Answerer,
     uploads: confirming.Confirmations,
     steps: StepJobs,
-    bystander: Bystander,
+    witness: WorkerWitness,
 ) -> http.HttpServer:
     inputs, pieces = equipment.inputs, partial(gathering.own_answer, equipment)
     routes = peers.routes(inputs.answer, pieces, equipment.store, inputs.has)
-    routes |= serving.routes(equipment.tiles) | uploads.routes() | steps.routes() | bystander.routes()
+    routes |= serving.routes(equipment.tiles) | uploads.routes() | steps.routes() | witness.routes()
     trust = tls.pool_context(config, server=True)
     return http.HttpServer(
         config.secrets.pool_key, trust, routes, {calls.ROUTE: answerer.serve}, peers.plain_paths(config)

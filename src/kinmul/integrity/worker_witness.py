@@ -1,10 +1,11 @@
 """Workers as witnesses of a ledger that has no replicas.
 
 A change that is confirmed without a mark in the store must be known outside the ledger's machine. So some
-workers are told its number, and are asked after a crash. See journal/workers-as-witnesses.md.
+workers are told its number, and are asked after a crash. See docs/old-disks.md.
 
 POST /marks/LEDGER/NUMBER
-    The worker remembers the number, and answers with the one that it had before, signed.
+    The worker syncs the number to its disk, and answers with the one that it had before, signed. If it
+    cannot write, it answers 503. The number 0 only asks.
 """
 
 import asyncio
@@ -28,32 +29,39 @@ ANSWER_S = 2.0
 log = logging.getLogger(__name__)
 
 
-class Bystander:
-    """The worker's end. It answers from memory, which outlives the ledger's machine, and then writes."""
+class WorkerWitness:
+    """The worker's end. It answers only once the number would outlive a power cut."""
 
     def __init__(self, config: Config, directory: Path) -> None:
         self._key, self._path = config.secrets.pool_key, directory / FILE
         self._seen = Counter(read_numbers(self._path))
-        self.saving: asyncio.Task[None] | None = None
+        self._synced = Counter[str]()  # what was only read may never have been synced
+        self._writing = asyncio.Lock()
 
     def routes(self) -> dict[tuple[str, str], http.Handler]:
         return {("POST", "/marks/{ledger}/{number:[0-9]{1,18}}"): self._exchange}
 
     async def _exchange(self, request: web.Request) -> http.Reply:
         ledger, number = request.match_info["ledger"], int(request.match_info["number"])
-        if number > (before := self._seen[ledger]):
-            self._seen[ledger] = number
-            if self.saving is None or self.saving.done():
-                self.saving = asyncio.create_task(self._save())
+        before = self._seen[ledger]
+        self._seen[ledger] = max(before, number)
+        # Shielded, so that a caller who gives up cannot let a second write overtake the first.
+        if number and not await asyncio.shield(self._sync(ledger, number)):
+            return http.Reply(HTTPStatus.SERVICE_UNAVAILABLE, b"")
         return http.Reply(HTTPStatus.OK, _signed(self._key, request.path, b"%d" % before))
 
-    async def _save(self) -> None:
-        saved = None
-        try:
-            while saved != (saved := worth_keeping(self._seen)):
-                await asyncio.to_thread(write_numbers, self._path, dict(saved))
-        except OSError as error:
-            log.info("this worker cannot note how far the ledger has come: %s", error)
+    async def _sync(self, ledger: str, number: int) -> bool:
+        """Writes all that was seen, unless the file has this number already. False if the disk fails."""
+        async with self._writing:
+            if self._synced[ledger] < number:
+                latest = worth_keeping(self._seen)
+                try:
+                    await asyncio.to_thread(write_numbers, self._path, dict(latest))
+                except OSError as error:
+                    log.info("this worker cannot note how far the ledger has come: %s", error)
+                    return False
+                self._synced = latest
+        return True
 
 
 class Caller:
