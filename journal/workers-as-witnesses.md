@@ -47,7 +47,9 @@ Three things cannot all be had: confirming without the store, answering after a 
 | Wait for the witnesses at every start | An operator who stops everything could not start the service alone. |
 | **The ledger names a few, and waits for them only after a crash** | Built. |
 
-## The present protocol
+## The third protocol
+
+[A later entry](one-old-witness.md) raises the number of witnesses that must know a change, and drops the rule for racks. The rest still holds.
 
 It applies to every ledger but the replicated one, wherever the coordinators are: one on another machine can be away too.
 

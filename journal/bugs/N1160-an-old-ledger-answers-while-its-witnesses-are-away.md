@@ -8,6 +8,6 @@ Status: fixed. Found by a reviewing model.
 
 **Fix.** [The ledger names its witnesses](../workers-as-witnesses.md#the-present-protocol), and the two quorums overlap. Workers no longer vouch. Frozen workers are not called while enough others answer. The folder store takes marks from its reserve when it is full.
 
-**Test.** `test_a_ledger_that_has_crashed_waits_for_the_workers_that_may_know_more` in `tests/ops/test_wrong_disks.py`, and `test_every_order.py` and `test_bystanders.py` in `tests/integrity/`.
+**Test.** `test_a_ledger_that_has_crashed_waits_for_the_workers_that_may_know_more` in `tests/ops/test_wrong_disks.py`, and `test_every_order.py` and `test_worker_witnesses.py` in `tests/integrity/`.
 
 **Cost.** Migration 620. After a crash the service waits for the store and most of those workers, or for `accept-loss`. Without the store and most of them, no change is confirmed.

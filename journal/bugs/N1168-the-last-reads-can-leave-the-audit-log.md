@@ -8,7 +8,7 @@ Status: fixed. Found by a reviewing model.
 
 **Fix.** A user's first read of a result or cohort in a minute waits for a note, as a job does. The replicated ledger has the entry on two disks, and needs none.
 
-**Test.** `test_a_read_is_witnessed_before_it_is_answered` in `tests/integrity/test_witnesses.py`, and the two about reads in `test_bystanders.py`.
+**Test.** `test_a_read_is_witnessed_before_it_is_answered` in `tests/integrity/test_witnesses.py`, and the two about reads in `test_worker_witnesses.py`.
 
 **Cost.** That read takes two more commits, a sync and a call to the witnesses. It was not timed. If the store has just stopped, and a coordinator or most witnesses are away too, it waits for up to 8 s.
 

@@ -8,4 +8,4 @@ Status: fixed. Found by a testing model.
 
 **Fix.** The comparison that every command uses looks too.
 
-**Test.** `test_a_command_knows_a_clean_stop_from_a_crash_without_a_coordinator` in `tests/integrity/test_bystanders.py`.
+**Test.** `test_a_command_knows_a_clean_stop_from_a_crash_without_a_coordinator` in `tests/integrity/test_worker_witnesses.py`.

@@ -8,4 +8,4 @@ Status: fixed. Found by the suite.
 
 **Fix.** It looks in the workers' folders.
 
-**Test.** `test_up_finds_the_files_of_workers_that_ran_on_an_operators_ray` in `tests/integrity/test_bystanders.py`.
+**Test.** `test_up_finds_the_files_of_workers_that_ran_on_an_operators_ray` in `tests/integrity/test_worker_witnesses.py`.

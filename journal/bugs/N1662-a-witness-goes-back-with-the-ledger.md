@@ -1,8 +1,8 @@
 # N1662: An old ledger can answer if a witness went back with it and two others are away
 
-Status: open. Found by a testing model.
+Status: fixed for one witness; more are a stated limit. Found by a testing model.
 
-**How it shows.** This is what [N1170](N1170-emptied-witnesses-outvote-the-others.md) leaves. It takes all of these, and a ledger that is not the replicated one:
+**How it showed.** This is what [N1170](N1170-emptied-witnesses-outvote-the-others.md) left. It took all of these, and a ledger that is not the replicated one:
 
 1. A change is confirmed without a mark: the store is away or full, or it is a job in its first milliseconds.
 2. The ledger and the coordinators' folders return from a copy that was taken after the last mark and before that change.
@@ -10,13 +10,14 @@ Status: open. Found by a testing model.
 
 All six are normally told, so four must go back. If three were away at the change, one is enough. The service then answers without the change, and confirms others, until a witness that knows better returns. Then it stops.
 
-**Cause.** A witness cannot tell that its own disk is old.
+**Cause.** A witness cannot tell that its own disk is old, and the three that had to know a change shared only one with the four that had to be heard.
 
-**What was tried.** No rule can refuse only this start. A test shows that every node that is up holds the same as after a power cut which two workers did not survive. So there are two ways out, and each breaks another promise:
+**Fix.** Four of six must know, so the two groups share two. [The journal](../one-old-witness.md) has the other sizes, and the options.
 
-- Wait for all six after every crash. One dead worker would then stop the service until `accept-loss`, against the third promise. If all six went back, it would still answer ([N1166](N1166-all-disks-go-back-together.md)).
-- Confirm nothing without a mark. No job could be accepted and no token revoked while the store is down (P53).
+**What remains.** With two old witnesses, the nodes that are up can hold the same as after a power cut which two workers did not survive. No rule can refuse only
+that start. `docs/promises.md` states it as a limit.
 
-The replicated ledger does not have this bug.
+**Test.** `tests/integrity/test_quorums.py` tries every layout, every set that is told, every old disk and every set that is heard, and its last test shows the limit.
+`test_every_order.py` lets one witness go back in any history. `test_a_witness_that_went_back_with_the_ledger_cannot_hide_a_change` in `tests/ops/test_wrong_disks.py` uses real nodes.
 
-**Test.** The last two in `tests/integrity/test_quorums.py`, of which the first is expected to fail. They run the real rules on a simulated ledger.
+**Cost.** While the store is away or full, a change needs one more witness. Losing one of two racks then stops changes.

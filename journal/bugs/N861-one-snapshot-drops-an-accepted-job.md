@@ -8,7 +8,7 @@ Status: fixed. Found by a testing model.
 
 **Fix.** In such a layout [a worker must witness it too](../workers-as-witnesses.md), and a coordinator that starts asks the workers before it answers.
 
-**Test.** `tests/integrity/test_bystanders.py`, and `test_workers_miss_a_job_that_went_back_with_the_ledger_and_all_coordinators` in `tests/ops/test_wrong_disks.py`.
+**Test.** `tests/integrity/test_worker_witnesses.py`, and `test_workers_miss_a_job_that_went_back_with_the_ledger_and_all_coordinators` in `tests/ops/test_wrong_disks.py`.
 
 **Cost.** In that layout a submission makes three small calls to workers, beside a call to the ledger. While the store and all workers are away, new jobs get a 503, and other changes still have only the coordinators as witnesses. A frozen worker delays a coordinator's start by 2 s.
 

@@ -13,8 +13,6 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1625 | [Default PC-Relate can find components of noise in a minority that is both very diverse and inbred](N1625-a-diverse-and-inbred-minority.md) | a testing model |
 | N1609 | [`--absent ref` fills the sites that a filter removed from one person's VCF, or a light one from a few people's, and kinship is too low](N1609-some-filters-leave-no-trace.md) | a testing model |
 | N1626 | [Default PC-Relate can take a few admixed strangers for relatives](N1626-a-few-admixed-people-get-no-component.md) | a testing model |
-| N1662 | [An old ledger can answer if a witness went back with it and two others are away](N1662-a-witness-goes-back-with-the-ledger.md) | a testing model |
-| N1663 | [A read's audit entry can be lost unnoticed if the store and most witnesses were away](N1663-a-read-without-any-witness.md) | a reviewing model |
 | N1132 | [Small jobs can wait behind larger ones, after 50,000 jobs beside one long job or behind a job that far outlasts its forecast](N1132-small-jobs-can-wait-behind-larger-ones.md) | a reviewing model |
 | N1138 | [A job waits until something is deleted if later uploads take its room](N1138-a-job-waits-for-room-until-something-is-deleted.md) | a reviewing model |
 | N1201 | [After a power cut, a store of four or more nodes waits for every node](N1201-a-larger-store-waits-for-every-node.md) | a reviewing model |
@@ -31,6 +29,11 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
+| N1662 | [An old ledger can answer if a witness went back with it and two others are away](N1662-a-witness-goes-back-with-the-ledger.md) | a testing model |
+| N1663 | [A read's audit entry can be lost unnoticed if the store and most witnesses were away](N1663-a-read-without-any-witness.md) | a reviewing model |
+| N1840 | [A listed standby makes an operator's ledger "a copy"](N1840-a-listed-standby-makes-a-copy.md) | a testing model |
+| N1841 | [`doctor` can print "Event loop is closed"](N1841-event-loop-is-closed.md) | a testing model |
+| N1842 | [A witness counts before its disk has the number, and the workers of one machine count as several](N1842-witnesses-that-count-for-too-much.md) | a reviewing model |
 | N1961 | [`kinmul up` does not start on conda-forge's Python](N1961-conda-forges-python.md) | a testing model |
 | N1960 | [A rotten object on MinIO is taken for throttling for ever](N1960-minios-rot-is-taken-for-throttling.md) | a testing model |
 | N1081 | [A block of a large table that goes blank under the running ledger is noticed only after some minutes](N1081-a-block-goes-blank-under-the-running-ledger.md) | a testing model |
