@@ -161,6 +161,20 @@ def test_fractional_haploid_dosages_need_hard_calls(header):
     assert codes(open_source("a.vcf", hard_calls=True)).tolist() == [[1], [2]]
 
 
+@pytest.mark.parametrize("path", ["a.vcf", "a.bcf"])
+def test_a_heterozygous_call_of_unknown_phase_is_no_fraction(path):
+    header = '##FORMAT=<ID=HDS,Number=.,Type=Float,Description="">\n'
+    assert codes(open_source(one_record("GT:DS:HDS", "0/1:1:0.5,0.5", path, header))).tolist() == [[1], [2]]
+    with pytest.raises(Refused, match="fractional"):
+        open_source(one_record("GT:DS:HDS", "0/0:1:0.5,0.5", path, header))
+
+
+def test_nor_is_it_one_in_zarr():
+    halves = np.repeat(DATA.calls.T[..., None] / 2, 2, axis=2)
+    zarr.open_group(write(DATA, Path("a.vcz"))).create_array("call_HDS", data=halves)
+    assert np.array_equal(codes(open_source("a.vcz")), DATA.calls)
+
+
 def test_fractional_haploid_dosages_in_zarr_need_hard_calls():
     zarr.open_group(write(DATA, Path("a.vcz"))).create_array("call_HDS", data=np.full((10, 6, 2), 0.4))
     with pytest.raises(Refused, match="fractional"):

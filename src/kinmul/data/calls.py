@@ -61,3 +61,15 @@ def from_dosages(dosages: NDArray[np.floating]) -> tuple[NDArray[np.uint8], NDAr
     absent = np.isnan(dosages).view(np.uint8)
     none, one, two = ((dosages == copies).view(np.uint8) for copies in range(3))
     return one + 2 * two + MISSING * absent, ~(none | one | two | absent).all(axis=1)
+
+
+def without_unknown_phases(
+    halves: NDArray[np.floating], alleles: NDArray[np.integer]
+) -> NDArray[np.floating]:
+    """Returns HDS with zeros where a heterozygous call has 0.5,0.5, as plink2 writes one without a phase.
+
+    The last axis of both arrays is a sample's chromosome copies.
+    """
+    is_heterozygous = (alleles == 0).any(axis=-1) & (alleles == 1).any(axis=-1)
+    is_even = (halves == 0.5).sum(axis=-1) == 2
+    return np.where((is_heterozygous & is_even)[..., None], 0, halves)

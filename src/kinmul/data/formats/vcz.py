@@ -12,7 +12,7 @@ import zarr
 from numpy.typing import NDArray
 
 from kinmul.arithmetic.kernel import Packed
-from kinmul.data.calls import NO_COPY, UNUSUAL, from_alleles, from_dosages, from_pairs
+from kinmul.data.calls import NO_COPY, UNUSUAL, from_alleles, from_dosages, from_pairs, without_unknown_phases
 from kinmul.data.chunks import row_bytes
 from kinmul.data.labels import UNKNOWN_ALLELE, Marker
 from kinmul.data.packing import pack
@@ -159,6 +159,8 @@ def _slab(path: Path, arrays: dict[str, Any], rows: slice, markers: list[Marker]
         flaws |= _flag(polyploid, "polyploid")
         for name in arrays.keys() & _DOSAGES:
             dosages = _fetch(path / name, arrays[name], rows, columns)
+            if name == "call_HDS" and dosages.ndim == alleles.ndim:
+                dosages = without_unknown_phases(dosages, alleles)
             flaws |= _flag(from_dosages(dosages.reshape(len(markers), -1))[1], "fractional")
     excluded = _flag(np.array([marker.position < 0 for marker in markers]), "negative_position")
     return Slab(markers, calls, flaws | _flag(listed > 1, "multi_allelic") | excluded)

@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.data import species
-from kinmul.data.calls import NO_COPY, from_alleles, from_dosages
+from kinmul.data.calls import NO_COPY, from_alleles, from_dosages, without_unknown_phases
 from kinmul.data.labels import UNKNOWN_ALLELE, Marker, is_autosome, is_beyond
 from kinmul.data.panel import Flaw, bad_file
 
@@ -63,9 +63,11 @@ class Rules:
                 return "fractional"
             if b"GT" not in fields:
                 return np.asarray(codes[0]) if self.is_diploid(marker.chromosome) else "unscaled"
-        if b"HDS" in fields and ((fields[b"HDS"] > 0) & (fields[b"HDS"] != 1)).any():
-            return "fractional"
         alleles = fields[b"GT"]
+        if b"HDS" in fields:
+            halves = without_unknown_phases(fields[b"HDS"], alleles)
+            if ((halves > 0) & (halves != 1)).any():
+                return "fractional"
         if alleles.max() > (marker.counted != UNKNOWN_ALLELE) or alleles.min() < NO_COPY:
             raise ValueError("has a call of an allele that it does not list")
         codes, polyploid = from_alleles(alleles[None])

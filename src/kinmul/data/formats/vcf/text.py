@@ -106,7 +106,7 @@ class Text:
         marker = slab.markers[row] = _marker(*columns[:5])
         if "," in marker.counted:
             slab.flaws[row] = "multi_allelic"
-        elif kind == plain.FRACTIONAL:
+        elif kind == plain.FRACTIONAL and b"0.5,0.5" not in line:  # which may be a call without a phase
             slab.flaws[row] = "fractional"
         elif not (kind == plain.DOSAGES and self._rules.is_diploid(marker.chromosome)) and kind > (
             marker.counted != UNKNOWN_ALLELE
