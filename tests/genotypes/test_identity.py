@@ -277,3 +277,11 @@ def test_prefer_finds_the_people_of_an_appended_vcf(tmp_path):
     )
     (tmp_path / "list").write_text("a ann\nb bob\n")
     assert _rows_of(pairs, listed_in(tmp_path / "list"), print) == {0, 1}
+
+
+def test_an_accent_may_be_one_character_or_two(tmp_path):
+    one, two = "Ren\u00e9", "Rene\u0301"
+    for own, listed in ((one, two), (two, one)):
+        assert found(tmp_path, f"{listed}\n", SourceLabels(["a", own])) == ([1], 0)
+        assert found(tmp_path, f"{listed} a\n", SourceLabels(["a", "a"], ["f", own])) == ([1], 0)
+        assert found(tmp_path, f"{listed}\n", SourceLabels([listed, own])) == ([0], 0)

@@ -3,9 +3,11 @@
 See journal/one-identity-for-a-sample.md.
 """
 
+import unicodedata
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Sequence
 from dataclasses import replace
+from itertools import chain
 from pathlib import Path
 
 from kinmul.data.formats.per_sample import BareNumbers
@@ -59,6 +61,27 @@ def match_ids(
 
     A sample without a family answers to its IID under any FID, unless the IDs themselves use the FID 0.
     """
+    if all(map(str.isascii, chain.from_iterable(ids))):
+        return _match_exactly(ids, labels, option, path)
+    spelt = _as_the_cohort_spells(ids, labels)
+    found = _match_exactly(spelt.values(), labels, option, path)
+    return {given: found[own] for given, own in spelt.items() if own in found}
+
+
+def _as_the_cohort_spells(ids: Collection[SampleId], labels: SourceLabels) -> dict[SampleId, SampleId]:
+    """Unicode can write é as one character or as two, and both look the same."""
+    names = {name for name in chain(labels.samples or (), labels.families or ()) if not name.isascii()}
+    composed = {unicodedata.normalize("NFC", name): name for name in sorted(names)}
+
+    def spell(name: str) -> str:
+        return name if name in names else composed.get(unicodedata.normalize("NFC", name), name)
+
+    return {each: tuple(map(spell, each)) for each in ids}
+
+
+def _match_exactly(
+    ids: Collection[SampleId], labels: SourceLabels, option: str, path: Path | str
+) -> dict[SampleId, list[int]]:
     iids = {each[-1] for each in ids}
     rows: defaultdict[str, dict[str, list[int]]] = defaultdict(dict)  # by IID and then by FID
     for row, iid in enumerate(labels.samples or ()):
