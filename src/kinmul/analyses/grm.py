@@ -6,6 +6,8 @@ An entry is the mean of the terms over the markers called in both samples. The m
     gcta       the marker's own variance 2p(1 − p) (Yang et al. 2011); markers with one allele are left out
     plink2     the same, but a marker with one allele counts, with a term of 0
     vanraden   the mean of all markers' variances (VanRaden 2008)
+
+A haploid call is stored as 0 or 2 copies, which have twice the variance. So a haploid species' v is doubled.
 """
 
 import math
@@ -24,6 +26,7 @@ from kinmul.arithmetic.kernel.operand import CALLED, DOSAGE, GenotypeCoding
 from kinmul.errors import Refused
 
 Method = Literal["gcta", "plink2", "vanraden"]
+HAPLOID_CALLS = "The species is haploid, so a call counted as one allele, with the variance p(1 - p)."
 _MOST_SCREENED = 1 << 20  # markers. A screen takes 170 bytes for each, and cannot be split into spans
 _SLAB = 1 << 14  # markers at a time
 
@@ -55,6 +58,7 @@ def _moments(counts: NDArray[np.signedinteger]) -> list[NDArray[np.float64]]:
 
 class GrmReducer(Reducer, frozen=True, tag="grm"):
     method: Method = "gcta"
+    haploid: bool | msgspec.UnsetType = msgspec.UNSET  # set only if it is true
 
     has_terms = True
     needs_autosomes = True
@@ -70,7 +74,7 @@ class GrmReducer(Reducer, frozen=True, tag="grm"):
         return msgspec.structs.replace(self, method=method)
 
     def centres(self, *, has_missing: bool) -> bool:
-        return self.method == "vanraden" and not has_missing
+        return self.method == "vanraden" and not has_missing and not self.haploid
 
     def terms(self, counts: Counts) -> RealTerms:
         if not _moments(counts)[2].any():
@@ -96,7 +100,7 @@ class GrmReducer(Reducer, frozen=True, tag="grm"):
         centred = (called[:, None] * np.arange(3) - copies[:, None]) * varies[:, None]
         products = centred[:, :, None] * centred[:, None, :]
         products /= np.where(varies, divisors, 1)[:, None, None]
-        return np.asarray(products, np.float64)
+        return np.asarray(products / 2 if self.haploid else products, np.float64)
 
     def rounding(self, counts: Counts, digest: str) -> Rounding:
         rounding = choose_rounding(terms := self.terms(counts), digest, skip_zeros=self.method == "gcta")
@@ -161,7 +165,8 @@ class GrmReducer(Reducer, frozen=True, tag="grm"):
         kept = (
             "" if self.minimum is None else f" Off the diagonal, entries under {self.minimum:g} were dropped."
         )
+        ploidy = HAPLOID_CALLS + " " if self.haploid else ""
         return (
-            f"Genotypes were centred by the allele frequencies of all these samples, and {scaling}. Two "
-            f"workers independently computed each entry from the products, and agreed bit for bit.{kept}"
+            f"{ploidy}Genotypes were centred by the allele frequencies of all these samples, and {scaling}. "
+            f"Two workers independently computed each entry from the products, and agreed bit for bit.{kept}"
         )

@@ -33,7 +33,7 @@ def mean_variance(counts: bytes) -> float:
 
 
 def rounded(
-    counts: bytes, method: str, fraction_bits: int, variance: float | None = None
+    counts: bytes, method: str, fraction_bits: int, variance: float | None = None, *, haploid: bool = False
 ) -> Iterator[tuple[slice, NDArray[np.int64]]]:
     """The rounded terms of a few markers at a time, as (3, 3, markers).
 
@@ -47,6 +47,8 @@ def rounded(
         divisor[samples > 0] = squares * (variance or mean_variance(counts))
     elif method not in ("gcta", "plink2"):
         raise ValueError(f"the check does not know the method {method!r}")
+    if haploid:
+        divisor *= 2
     divisor[(counted == 0) | (other == 0)] = np.inf
     for at in range(0, len(divisor), _SLAB):
         span = slice(at, at + _SLAB)
@@ -61,10 +63,12 @@ def of_relationship(
     fraction_bits: int,
     digit: Callable[[NDArray[np.int64]], NDArray[np.int64]],
     variance: float | None = None,
+    *,
+    haploid: bool = False,
 ) -> NDArray[np.int32]:
     """One digit of the rounded terms, as (3, 3, markers)."""
     found = np.empty((3, 3, len(counts) // 16), np.int32)
-    for span, whole in rounded(counts, method, fraction_bits, variance):
+    for span, whole in rounded(counts, method, fraction_bits, variance, haploid=haploid):
         found[:, :, span] = digits = digit(whole)
         if not np.array_equal(found[:, :, span], digits):
             raise ValueError("terms of over 32 bits could overflow the check")

@@ -15,15 +15,18 @@ import numpy as np
 import kinmul
 from kinmul.analyses import terms
 from kinmul.analyses.centring import Centring
+from kinmul.analyses.grm import GrmReducer
 from kinmul.analyses.kinds import BY_KIND, WITH_NUMBERS, AnyReducer
 from kinmul.analyses.pc_relate import PcRelate
 from kinmul.analyses.steps.interface import DIGITS, Analysis
+from kinmul.analyses.steps.pca import Pca
 from kinmul.coordinator import counted_alleles, relating, steps
 from kinmul.coordinator.cohorts import labels
 from kinmul.coordinator.earlier import content_hash, plan_around
 from kinmul.coordinator.reports import plan_info
 from kinmul.coordinator.service import Service, not_found
 from kinmul.data.chunks import compress, digest
+from kinmul.data.species import Declaration
 from kinmul.errors import Refused, Unavailable
 from kinmul.integrity import bucket
 from kinmul.ledger.records.cohorts import CohortRecord, PackedLabels
@@ -67,9 +70,14 @@ class ResolvedSubmission:
     a: CohortRecord
     b: CohortRecord
     attempt: str | None = None
+    haploid: bool = False  # the cohort is declared so, and that changes the result
 
     @cached_property
     def reducer(self) -> AnyReducer:
+        reducer = self._asked_reducer()
+        return msgspec.structs.replace(reducer, haploid=True) if self.haploid else reducer
+
+    def _asked_reducer(self) -> AnyReducer:
         if self.asked.new_from and self.asked.reducer != "kinship":
             raise Refused("bad-input", "only KING's kinship can be limited to the new pairs")
         if part := relating.reducer_for(self.asked, self.a.facts, self.b.facts):
@@ -350,9 +358,13 @@ async def _resolve(service: Service, user: str, asked: models.Submission) -> Res
         if asked.missing == "refuse" and not is_numbers:
             _refuse_missing(reference, found[reference].facts)
     resolved = ResolvedSubmission(user, asked, found[references[0]], found[references[1]])
-    if resolved.reducer.needs_autosomes and not asked.all_chromosomes:
+    if resolved.reducer.needs_autosomes:
         for cohort in {cohort.facts.id: cohort for cohort in (resolved.a, resolved.b)}.values():
-            await _refuse_sex_chromosomes(service, user, cohort)
+            species = await _declared_species(service, user, cohort)
+            if species and species.haploid:
+                resolved = _as_haploid(resolved, cohort)
+            if not asked.all_chromosomes:
+                await _refuse_sex_chromosomes(service, user, cohort, species.autosomes if species else None)
     for reference in references[: 1 if asked.reducer in WITH_NUMBERS else 2]:
         _refuse_numbers(reference, found[reference])
     await _match_markers(service, resolved)
@@ -377,7 +389,28 @@ def _refuse_missing(reference: str, cohort: CohortFacts) -> None:
         )
 
 
-async def _refuse_sex_chromosomes(service: Service, user: str, cohort: CohortRecord) -> None:
+async def _declared_species(service: Service, user: str, cohort: CohortRecord) -> Declaration | None:
+    if "markers" not in cohort.label_digests:
+        return None
+    packed = await _labels_of(service, user, cohort, omit_markers=True)
+    size = labels.json_bytes(packed.sample_labels)
+    return await service.offload.run(user, size, labels.declared_species, packed)
+
+
+def _as_haploid(resolved: ResolvedSubmission, cohort: CohortRecord) -> ResolvedSubmission:
+    """Refuses what has no meaning without two copies of each chromosome, as plink2 refuses KING."""
+    if not isinstance(resolved.reducer, GrmReducer | Pca):
+        raise Refused(
+            "bad-input",
+            f"cohort {cohort.name or cohort.facts.id!r} is declared haploid, and KING and PC-Relate need two "
+            "copies of each chromosome; find its close strains with `kinmul grm --sparse`",
+        )
+    return replace(resolved, haploid=True)
+
+
+async def _refuse_sex_chromosomes(
+    service: Service, user: str, cohort: CohortRecord, declared: int | None
+) -> None:
     """Markers that have passed are not read again: both sides of every lookup in a panel have the same.
 
     Each user's are remembered apart, or a quick answer would show what markers another has.
@@ -385,14 +418,10 @@ async def _refuse_sex_chromosomes(service: Service, user: str, cohort: CohortRec
     if "markers" not in cohort.label_digests:
         return
     passed, key = service.autosomal_markers, (user, cohort.label_digests["markers"])
-    packed = await _labels_of(service, user, cohort, omit_markers=key in passed)
-    size = labels.json_bytes(packed.sample_labels)
-    declared = await service.offload.run(user, size, labels.declared_autosomes, packed)
     if key in passed and passed[key] == declared:
         return
-    if not packed.marker_labels:
-        packed = await _labels_of(service, user, cohort)
-    size += labels.json_bytes(packed.marker_labels)
+    packed = await _labels_of(service, user, cohort)
+    size = labels.json_bytes(packed.sample_labels, packed.marker_labels)
     if count := await service.offload.run(user, size, labels.not_autosomal, packed):
         raise Refused(
             "bad-input",

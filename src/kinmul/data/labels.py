@@ -14,6 +14,7 @@ UNKNOWN_ALLELE = "."
 UNNAMED = "."  # as VCF writes it
 NO_FAMILY = "0"  # as PLINK writes it
 DECLARED = "chr-set"  # the step that records how many autosomes a file declares
+HAPLOID = "haploid"  # the step that records that a file declares one copy of each chromosome
 ABSENT = "absent"  # the step that records what --absent said of a file that has only variant sites
 APPEND = "append"  # the step that records a batch of further samples
 MOST_NOTES = 500  # files, and steps, that a grown cohort names. It leaves room for those of later filters
@@ -251,6 +252,11 @@ def recorded_autosomes(steps: Iterable[Step]) -> int | None:
     """What the files declared that a source came from, also if it has been stored since."""
     values = (step.value for step in steps if step.step == DECLARED)
     return next((int(value) for value in values if isinstance(value, int | float)), None)
+
+
+def is_haploid(steps: Iterable[Step]) -> bool:
+    """Whether the files that a source came from declared a haploid species."""
+    return any(step.step == HAPLOID for step in steps)
 
 
 def numbered_past_22(chromosomes: Iterable[str]) -> bool:

@@ -1,4 +1,4 @@
-"""Finds out how many autosomes a cohort's species has.
+"""Finds out how many autosomes a cohort's species has, and whether it is haploid.
 
 A file may declare that. One that does not is read as people's, in which PLINK writes X, Y and MT as 23, 24
 and 26, unless its markers speak against it. Then autosomes are not chosen from it.
@@ -13,11 +13,19 @@ from collections.abc import Iterable
 from itertools import groupby
 from operator import itemgetter
 from pathlib import Path
-from typing import IO
+from typing import IO, NamedTuple
 
 import zstandard
 
-from kinmul.data.labels import HUMAN_AUTOSOMES, Step, bare_name, is_not_human, numbered_past_22
+from kinmul.data.labels import (
+    DECLARED,
+    HAPLOID,
+    HUMAN_AUTOSOMES,
+    Step,
+    bare_name,
+    is_not_human,
+    numbered_past_22,
+)
 from kinmul.data.panel import bad_file
 from kinmul.errors import Refused
 
@@ -61,6 +69,21 @@ _REMEDY = (
     "If it has only autosomes, leave out --autosomes, and give kinship and grm --all-chromosomes. Otherwise "
     "use a .pgen or VCF that declares the species, as `plink2 --chr-set 26` or `--human` writes it"
 )
+
+
+class Declaration(NamedTuple):
+    """What a ##chrSet line says about the species."""
+
+    autosomes: int
+    haploid: bool
+
+    def __str__(self) -> str:
+        return f"{self.autosomes} {'haploid ' * self.haploid}autosomes"
+
+    def steps(self, samples: int, markers: int) -> list[Step]:
+        """The steps by which a cohort of this size remembers it."""
+        steps = [Step(DECLARED, self.autosomes, samples, markers, {})]
+        return [*steps, Step(HAPLOID, None, samples, markers, {})] if self.haploid else steps
 
 
 class Census:
@@ -127,30 +150,36 @@ def refuse_unnamed_contigs(name: str, steps: Iterable[Step]) -> None:
         )
 
 
-def declared_autosomes(path: Path) -> int | None:
-    """The number of autosomes that plink2 has written into a .pvar, VCF or BCF file, if any."""
+def declared(path: Path) -> Declaration | None:
+    """The species that plink2 has written into a .pvar, VCF or BCF file, if any."""
     headed = map(path.with_suffix, (".pvar", ".pvar.zst")) if path.suffix == ".pgen" else [path]
     for file in filter(Path.is_file, headed if path.suffix != ".bed" else ()):
         if found := _DECLARATION.search(_head(file)):
-            return int(found[2])
+            return Declaration(int(found[2]), haploid=found[1] == b"haploidAutosomeCt")
     return None
 
 
+def declared_autosomes(path: Path) -> int | None:
+    """The number of autosomes that a file declares, if any."""
+    species = declared(path)
+    return species.autosomes if species else None
+
+
 def declared_by_all(paths: Iterable[Path]) -> int | None:
-    """The number of autosomes that a cohort's files declare. Those that declare one must agree."""
+    """The species that a cohort's files declare. Those that declare one must agree."""
     first = None
     for path in paths:
-        own = declared_autosomes(path)
+        own = declared(path)
         if own and first and own != first:
-            raise bad_file(path, f"declares {own} autosomes, and the files before it {first}")
+            raise bad_file(path, f"declares {own}, and the files before it {first}")
         first = first or own
-    return first
+    return first.autosomes if first else None
 
 
 def last_autosome(path: Path) -> int:
     """What the header of a VCF or BCF file shows about 23, 24 and 26: those up to this are autosomes."""
-    if declared := declared_autosomes(path):
-        return declared
+    if autosomes := declared_autosomes(path):
+        return autosomes
     contigs = [name.decode() for name in _CONTIG.findall(_head(path))]
     if any(map(is_not_human, contigs)):
         return 26

@@ -21,6 +21,7 @@ import numpy as np
 from kinmul.analyses.grm import GrmReducer
 from kinmul.analyses.kinds import AnyReducer
 from kinmul.analyses.steps.interface import Analysis
+from kinmul.analyses.steps.pca import Pca
 from kinmul.analyses.table import TableReducer
 from kinmul.analyses.terms import Rounding
 from kinmul.arithmetic.coding.code import Basis, Code
@@ -182,6 +183,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     def protocol(self) -> int:
         """The least that a node must speak to take part."""
         has_grown = self.a.earlier or self.b.earlier or self.earlier or any(self.reducer.newcomers)
+        if isinstance(self.reducer, GrmReducer | Pca) and self.reducer.haploid:
+            return 20
         if isinstance(self.reducer, Analysis):
             return self.reducer.protocol
         if self.a.view or self.b.view or self.splits_markers:

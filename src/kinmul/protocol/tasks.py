@@ -17,7 +17,7 @@ from kinmul.planning.plan import CohortFacts, Plan
 from kinmul.protocol.tiles import Holding, Release
 
 # Nodes work together if theirs differ by at most one. docs/developing.md says when to raise it, and how far.
-PROTOCOL = 19
+PROTOCOL = 20
 
 DECODED = -1  # in place of a point, for a tile that was decoded
 COMING_S = 40.0  # after which a task stops waiting for a piece that its source says is coming

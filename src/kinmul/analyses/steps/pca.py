@@ -20,6 +20,7 @@ from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from kinmul.analyses.grm import HAPLOID_CALLS
 from kinmul.analyses.review import too_few_to_place
 from kinmul.analyses.steps import ancestry, lanczos, pair_counts, standardised
 from kinmul.analyses.steps.interface import Analysis, Answer, Genotypes, MatrixStep, NoAnswer, Steps
@@ -125,6 +126,7 @@ class Pca(Analysis, frozen=True, tag="pca"):
     most_passes: int = PASSES
     version: int = 1  # of its arithmetic. The first plans name none
     keeps_matrix: bool = False  # it multiplies by the whole relationship matrix, which the pool keeps
+    haploid: bool | UnsetType = UNSET  # set only if it is true. It halves the matrix, and so the eigenvalues
 
     needs_autosomes = True
     summary_rows = 2
@@ -208,6 +210,7 @@ class Pca(Analysis, frozen=True, tag="pca"):
             loadings = yield from self._fitted_loadings(genotypes, z, found, trains, rates)
             scores = yield from _projected(z, loadings, rates)
         scores[:, trains] = found.vectors
+        values = values / 2 if self.haploid else values
         summary = np.array([[count, *values], [passes, *found.residuals]], np.float32)
         few = too_few_to_place(np.rint(rates * genotypes.markers), genotypes.markers) & (rates > 0)
         marks = np.where(few & (self.version >= MARKING_FEW_CALLS), np.where(trains, rates, -rates), trains)
@@ -309,9 +312,10 @@ class Pca(Analysis, frozen=True, tag="pca"):
     def describe_reduction(self) -> str:
         others = " Samples outside the training set were projected onto them." * (self.training is not None)
         rounding = f" plus {_FIRST_ROUNDING:g} of the first" * (self.version == 1)
+        ploidy = HAPLOID_CALLS + " " if self.haploid else ""
         return (
-            "The components are eigenvectors of the relationship matrix of standardised genotypes, found by "
-            f"the block Lanczos method to a residual of at most {MOST_RESIDUAL:g} of each eigenvalue"
+            f"{ploidy}The components are eigenvectors of the relationship matrix of standardised genotypes, "
+            f"found by the block Lanczos method to a residual of at most {MOST_RESIDUAL:g} of each eigenvalue"
             f"{rounding}.{others}"
         )
 

@@ -181,7 +181,7 @@ class Components(Scores):
         has_missing = msgspec.convert(self.provenance["plan"]["a"], CohortFacts).missing > 0
         every_pair = has_missing and not asked.approx and planned.version > 1
         wanted = Pca.of(asked.pcs or COMPONENTS, trains, asked.max_passes or PASSES, every_pair=every_pair)
-        if planned != msgspec.structs.replace(wanted, version=planned.version):
+        if planned != msgspec.structs.replace(wanted, version=planned.version, haploid=planned.haploid):
             raise Corrupt(
                 f"job {self.outline.job} has other components or training samples than were asked for; "
                 "submit it again, and tell the operator"

@@ -16,6 +16,7 @@ from kinmul.client.transport.transfer import Progress, in_parallel
 from kinmul.client.verify import ancestry, model_choices, recheck_grm
 from kinmul.client.verify.sampling import Numbers, Sample, only
 from kinmul.data.cohorts.source import Source
+from kinmul.data.labels import is_haploid
 from kinmul.errors import Corrupt, Refused
 
 ENDINGS = ".grm.bin", ".grm.sp", ".grm.mtx", ".grm.txt", ".grm.txt.gz"
@@ -121,8 +122,9 @@ def compare(
         require(_problem(read(*block), *recheck_grm.relationships(rows, columns, scaling), numbers, cutoff))
 
     for method in [method_in(notes)] if notes else ["gcta", "plink2"]:
+        scaling = recheck_grm.standardisation(totals, method, haploid=is_haploid(source.steps))
         try:
-            list(in_parallel(partial(check, recheck_grm.standardisation(totals, method)), blocks, progress))
+            list(in_parallel(partial(check, scaling), blocks, progress))
         except Corrupt as failure:
             failures.append(failure)
         else:

@@ -22,6 +22,7 @@ from kinmul.client.verify import ancestry, recheck_pca
 from kinmul.client.verify.recheck_pca import Floats
 from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.source import Source
+from kinmul.data.labels import is_haploid
 from kinmul.errors import Corrupt, Refused
 
 T = TypeVar("T")
@@ -104,7 +105,8 @@ def compare(path: Path, saved: Saved, source: Source, progress: Progress | None)
     require(np.allclose(saved.frequencies, cohort.frequencies_among(trains), 1e-6, 0), "a frequency is wrong")
     is_counted = saved.version != 1 and (saved.kept_matrix or saved.trains.sum() <= _PAIRS_COUNTED)
     matrix = _Relationships(cohort, trains, calls, is_counted=bool(is_counted))
-    vectors, values = scores[trains], saved.values
+    # `matrix` takes a haploid call for two alleles, so it is twice the true one.
+    vectors, values = scores[trains], saved.values * (2 if is_haploid(source.steps) else 1)
     require(np.allclose(vectors.T @ vectors, np.eye(len(values)), 0, TOLERANCE), "they are not orthonormal")
     require((np.diff(values) <= 0).all() and values[-1] > 0, "the eigenvalues are not in order")
     loadings, are_fitted = matrix.loadings(vectors, values)

@@ -19,11 +19,13 @@ def totals(packed: NDArray[np.uint8], markers: int) -> NDArray[np.int64]:
     return np.stack([called.sum(axis=0, dtype=np.int64), (codes * called).sum(axis=0, dtype=np.int64)])
 
 
-def standardisation(totals: NDArray[np.int64], method: str) -> NDArray[np.float64]:
+def standardisation(totals: NDArray[np.int64], method: str, *, haploid: bool = False) -> NDArray[np.float64]:
     """For each marker, the mean to take from its genotypes, their factor, and 1 if the marker counts."""
     called, copies = totals
     frequency = copies / np.maximum(2 * called, 1)
     variance = 2 * frequency * ((2 * called - copies) / np.maximum(2 * called, 1))
+    if haploid:  # its calls are 0 and 2
+        variance *= 2
     if method == "vanraden":
         variance = np.full_like(variance, variance.sum() / max(1, np.count_nonzero(called)))
     counts = variance > 0 if method == "gcta" else np.ones(len(called))

@@ -30,6 +30,7 @@ def join(
     digests = {side.label_digests.get("markers") for side in (of_base, of_batch)}
     if None not in digests and len(digests) > 1 and (why := labels.differences(of_base, of_batch)):
         raise Refused("bad-input", f"the cohort and its batch: {why}")
+    _refuse_other_ploidy(of_base, of_batch)
     old, new = _read(of_base, base_ids), _read(of_batch)
     if (old.samples is None) != (new.samples is None):
         named, bare = ("cohort", "batch") if old.samples else ("batch", "cohort")
@@ -81,6 +82,18 @@ def join(
     kept = blocks[: base.samples // id_blocks.ROWS] if bool(old.families) == has_families else []
     sealed = id_blocks.pack(*all_ids(len(kept) * id_blocks.ROWS), digest, kept)
     return labels.with_ids_in_blocks(whole, digest, has_families), sealed
+
+
+def _refuse_other_ploidy(of_base: PackedLabels, of_batch: PackedLabels) -> None:
+    """A batch that declares no species is of the cohort's."""
+    cohort, batch = labels.declared_species(of_base), labels.declared_species(of_batch)
+    if batch and batch.haploid != bool(cohort and cohort.haploid):
+        haploid, other = ("batch", "cohort") if batch.haploid else ("cohort", "batch")
+        raise Refused(
+            "bad-input",
+            f"the {haploid} is declared haploid and the {other} is not; give both files the same ##chrSet "
+            "line, as `plink2 --chr-set` writes it, and upload the cohort again if its file has changed",
+        )
 
 
 def _read(packed: PackedLabels, blocks: BlockedIds | None = None) -> models.Labels:

@@ -21,6 +21,7 @@ from kinmul.data.labels import (
     comparable,
     counts_first,
     is_autosome,
+    is_haploid,
     marker_differences,
     recorded_autosomes,
     refuse_control_characters,
@@ -164,9 +165,11 @@ def not_autosomal(packed: PackedLabels) -> int:
     return sum(count for name, count in census.counts.items() if not is_autosome(name, declared))
 
 
-def declared_autosomes(packed: PackedLabels) -> int | None:
-    """How many autosomes the cohort's files said that its species has, if they did."""
-    return recorded_autosomes(_steps(packed))
+def declared_species(packed: PackedLabels) -> species.Declaration | None:
+    """What the cohort's files said about its species, if anything."""
+    steps = _steps(packed)
+    autosomes = recorded_autosomes(steps)
+    return species.Declaration(autosomes, is_haploid(steps)) if autosomes else None
 
 
 def says_what_it_counts(packed: PackedLabels) -> bool:

@@ -15,6 +15,7 @@ from kinmul.data.labels import (
     HUMAN_AUTOSOMES,
     bare_name,
     is_autosome,
+    is_haploid,
     normalised,
     pedigree_of,
     recorded_autosomes,
@@ -107,7 +108,12 @@ def needed_pedigree(source: Source) -> str | None:
 
 
 def kinds_of(source: Source) -> Kinds:
-    """Any other chromosome that is no autosome, such as a bird's Z, is taken for haploid like MT."""
+    """Any other chromosome that is no autosome, such as a bird's Z, is taken for haploid like MT.
+
+    So is every chromosome of a haploid species.
+    """
+    if is_haploid(source.steps):
+        return np.full(source.markers, MT)
     if not (markers := source.labels.markers):
         return np.full(source.markers, AUTOSOME)
     declared = recorded_autosomes(source.steps)

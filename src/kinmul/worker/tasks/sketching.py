@@ -63,7 +63,14 @@ async def required(
 
     def expected(limb: int, left: Sketch, right: Sketch) -> list[int]:
         digit = partial(terms.digit, place=limb, places=len(rounding.bounds), bits=rounding.limb_bits)
-        digits = partial(terms.of_relationship, counts, reducer.method, rounding.fraction_bits, digit)
+        digits = partial(
+            terms.of_relationship,
+            counts,
+            reducer.method,
+            rounding.fraction_bits,
+            digit,
+            haploid=bool(reducer.haploid),
+        )
         if not plan.splits_markers:
             return terms.expected(left, right, context.kept(limb, digits))
         if reducer.method != "vanraden":
@@ -83,7 +90,14 @@ async def required(
 def _summands(context: JobContext, counts: bytes) -> matrix.Summands:
     reducer, rounding = context.plan.reducer, context.plan.rounding
     assert isinstance(reducer, GrmReducer) and rounding and reducer.minimum
-    make = partial(matrix.summands, counts, reducer.method, rounding.fraction_bits, reducer.minimum)
+    make = partial(
+        matrix.summands,
+        counts,
+        reducer.method,
+        rounding.fraction_bits,
+        reducer.minimum,
+        haploid=bool(reducer.haploid),
+    )
     return context.kept("the check's screen", make)
 
 
