@@ -617,3 +617,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1624 | [Default PC-Relate makes relatives of strangers in a minority that is more diverse than the cohort](N1624-a-diverse-minority-makes-components-of-noise.md) | a testing model |
 | N1608 | [`--absent ref` fills the filtered sites of a joint VCF of two to four people](N1608-absent-ref-fills-a-filtered-trio.md) | a testing model |
 | N1702 | [People of another ancestry who are appended to a large joint file lose their variants](N1702-foreigners-are-appended-to-a-joint-panel.md) | a testing model |
+| N1820 | [The web page's Delete removes every version of a cohort, and its Share offers to cancel the job](N1820-the-page-keeps-an-old-handler.md) | a testing model |
+| N1821 | [The web page's Delete also removes a version that was appended after the question](N1821-the-page-deletes-a-version-that-it-never-showed.md) | a reviewing model |
+| N1822 | [The web page lacks warnings that the command gives, and some of its labels mislead](N1822-the-page-says-less-than-the-command.md) | a testing model |
+| N1823 | [The web page hides some pairs, offers other files than `fetch`, and drops the focus](N1823-small-faults-of-the-page.md) | a testing model |

@@ -376,7 +376,8 @@ def test_all_pairs_are_searched_and_counted_and_poor_samples_are_named(page: Pag
     for degree, many in pairs["DEGREE"].value_counts().items():
         expect(page.locator(f"#table .legend .{degree}")).to_have_text(re.compile(f"^{many:,} "))
     expect(page.locator(".pairs circle")).to_have_count(5000)
-    expect(page.locator("#summary")).to_contain_text(re.compile(r"york100 \(10 calls.*york159 \(0 calls"))
+    expect(page.locator("#summary .warning")).to_have_text(result.warnings())
+    assert "york100 (10 calls" in result.warnings()[0] and result.poorly_called()[-1].iid == "york159"
     page.get_by_label("Find a sample").fill("york159")
     expect(page.locator(".pairs tbody tr")).to_have_count(159)
     saved = verify_downloads(page, tmp_path, "york.kin0", "york.kin0.json")
