@@ -10,7 +10,7 @@ import httpx
 import pytest
 import yaml
 
-import kinmul
+from kinmul.builds import this_build
 from tests import matrices, needs
 from tests.api.caller import Caller
 from tests.archive.support import done_but_unarchived, store_down
@@ -105,7 +105,7 @@ def test_the_metrics_show_the_waits_the_archive_the_room_and_the_last_backup(tmp
             assert value("unarchived_bytes") > 0 and value("longest_unarchived_seconds") > 0
         assert value('wait_seconds_count{stage="read"}') == 0
         (table := job.result(120, archived=True))[:]
-        assert job.report()["version"] == table.provenance["versions"]["computed"] == kinmul.__version__
+        assert job.report()["version"] == table.provenance["versions"]["computed"] == this_build()
         assert value('wait_seconds_count{stage="read"}') > 0 == value("longest_unarchived_seconds")
 
         def reads_at_the_gateway():

@@ -10,8 +10,8 @@ from typing import TYPE_CHECKING, Unpack
 
 import numpy as np
 
-import kinmul
 from kinmul.analyses.quality import Findings, examine
+from kinmul.builds import this_build
 from kinmul.client.export.destinations import check_text, together
 from kinmul.data import report_lines
 from kinmul.data.cohorts import files
@@ -80,7 +80,7 @@ class Quality:
         """What was read, and what each option left of it."""
         steps = [step._asdict() for step in self._findings.steps]
         read = {"sources": list(self._sources), "steps": steps}
-        return {"inputs": [read], "notes": self._findings.notes, "versions": {"computed": kinmul.__version__}}
+        return {"inputs": [read], "notes": self._findings.notes, "versions": {"computed": this_build()}}
 
     def summary(self) -> str:
         """A few sentences on what the filters left, and on the samples and markers that stand out."""

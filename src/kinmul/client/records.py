@@ -86,6 +86,14 @@ class StepRecord(TypedDict):
     counts: dict[str, int]  # of what it left out or corrected
 
 
+class BatchesRecord(TypedDict):
+    """Batches that were prepared alike before they were appended."""
+
+    numbers: str  # such as "2-5,7". The first upload is batch 1
+    samples: int  # that they added
+    steps: list[StepRecord]  # whose samples and counts are sums over these batches
+
+
 class InputRecord(TypedDict):
     """One of the two cohorts from which a result was computed."""
 
@@ -99,6 +107,7 @@ class InputRecord(TypedDict):
     sources: list[str]  # the names of its files
     alignment: dict[str, int] | None  # counts of the markers and samples that were dropped or corrected
     steps: list[StepRecord]  # from its files to this cohort, in order
+    batches: NotRequired[list[BatchesRecord]]  # if it has grown
     compared_digest: NotRequired[
         str | None
     ]  # in a lookup: its hash at the markers compared, if that is known
@@ -130,5 +139,5 @@ class Provenance(TypedDict):
     primes: list[int]
     check: dict[str, object]
     rounding: RoundingRecord | None  # None for results that are exact
-    versions: dict[str, str]
+    versions: dict[str, str]  # the builds that "computed" and "served" it, and those of its "clients"
     methods: str  # a paragraph for a paper's methods section

@@ -12,7 +12,6 @@ from functools import cached_property, partial
 import msgspec
 import numpy as np
 
-import kinmul
 from kinmul.analyses import terms
 from kinmul.analyses.centring import Centring
 from kinmul.analyses.grm import GrmReducer
@@ -20,6 +19,7 @@ from kinmul.analyses.kinds import BY_KIND, WITH_NUMBERS, AnyReducer
 from kinmul.analyses.pc_relate import PcRelate
 from kinmul.analyses.steps.interface import DIGITS, Analysis
 from kinmul.analyses.steps.pca import Pca
+from kinmul.builds import this_build
 from kinmul.coordinator import counted_alleles, relating, steps
 from kinmul.coordinator.cohorts import labels
 from kinmul.coordinator.earlier import content_hash, plan_around
@@ -113,7 +113,7 @@ class ResolvedSubmission:
             content=self.contents[0],
             a=self.a.facts.id,
             b=self.b.facts.id,
-            version=kinmul.__version__,
+            version=this_build(),
             attempt=self.attempt,
         )
 

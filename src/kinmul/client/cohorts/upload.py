@@ -14,6 +14,7 @@ from operator import itemgetter
 from pathlib import Path
 from typing import Any
 
+from kinmul.builds import this_build
 from kinmul.client.cohorts.sending import Sender
 from kinmul.client.transport import ids
 from kinmul.client.transport.service import FAULTY_COORDINATOR, ServiceConnection, validated
@@ -21,6 +22,7 @@ from kinmul.client.transport.transfer import Progress
 from kinmul.data import chunks
 from kinmul.data.cohorts.chromosomes import needed_pedigree
 from kinmul.data.cohorts.source import Source
+from kinmul.data.history import CLIENT
 from kinmul.data.labels import Marker
 from kinmul.errors import Corrupt, KinmulError, Refused, Unavailable
 from kinmul.protocol import label_digests, label_limits, models
@@ -299,7 +301,7 @@ def labels_of(source: Source, *, omit_markers: bool = False) -> models.Labels:
         markers=validated(models.Markers, **lists_of(None if omit_markers else labels.markers)),
         alignment=source.report or None,
         sources=list(source.files),
-        steps=[step._asdict() for step in source.steps],
+        steps=[step._asdict() for step in source.after(CLIENT, this_build(), {}).steps],
     )
 
 

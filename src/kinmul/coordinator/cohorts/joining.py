@@ -8,10 +8,10 @@ import msgspec
 
 from kinmul.coordinator import ids
 from kinmul.coordinator.cohorts import labels
-from kinmul.data import id_blocks
+from kinmul.data import history, id_blocks
 from kinmul.data.cohorts.duplicates import refuse_duplicate_ids
 from kinmul.data.id_blocks import BlockedIds, IdList, Unsealed
-from kinmul.data.labels import APPEND, MOST_NOTES, NO_FAMILY, SourceLabels, pedigree_of
+from kinmul.data.labels import APPEND, MOST_NOTES, NO_FAMILY, SourceLabels, Step, pedigree_of
 from kinmul.errors import Refused, Unavailable
 from kinmul.ledger.records.cohorts import PackedLabels
 from kinmul.planning.plan import CohortFacts
@@ -50,21 +50,23 @@ def join(
 
     is_apart = bool(base_ids or (old.samples and base.samples + added > id_blocks.MOST_IN_ONE_PIECE))
     samples, families = (None, None) if is_apart else (list(each or ()) or None for each in all_ids())
-    step = models.Step(
+    step = Step(
         step=APPEND,
         value=next((step.value for step in new.steps if step.step == "read"), None),
         samples=base.samples + added,
         markers=base.markers,
         counts={what: count for what, count in (new.alignment or {}).items() if isinstance(count, int)},
     )
+    earlier, own = ([Step(**dict(each)) for each in side.steps] for side in (old, new))
+    steps = history.with_batch(earlier, own, step, added)
     fields = {
         "samples": samples,
         "families": families,
         "pedigree": pedigree_of([old.pedigree or "U" * base.samples, new.pedigree or "U" * added]),
         "sources": (old.sources + new.sources)[: max(MOST_NOTES, len(old.sources))],
-        "steps": [*old.steps[:MOST_NOTES], step],
+        "steps": [models.Step(**each._asdict()) for each in steps],
     }
-    if len(msgspec.json.encode([fields["sources"], step.model_dump()])) > labels.NOTES_BYTES // 8:
+    if len(msgspec.json.encode([fields["sources"], step, own])) > labels.NOTES_BYTES // 8:
         raise labels.notes_too_large()
     joined = old.model_copy(update=fields)
     text = joined.model_dump_json(exclude={"markers"}).encode()

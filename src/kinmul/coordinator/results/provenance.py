@@ -1,34 +1,65 @@
 """The record that goes with a table into a study."""
 
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
 from typing import Any
 
 import msgspec
 
 from kinmul.analyses.steps.interface import Analysis
+from kinmul.analyses.steps.pca import Pca, Projection
 from kinmul.builds import this_build
 from kinmul.check import thin
 from kinmul.check.freivalds import ERROR_BOUND_LOG2
-from kinmul.data.labels import OF_PANEL, SPREAD
+from kinmul.coordinator.results import preparation
+from kinmul.data import history
+from kinmul.data.labels import APPEND, OF_PANEL, SPREAD, Step
 from kinmul.ledger.records.tables import TableRecord
 from kinmul.planning.plan import CohortFacts, Plan
 from kinmul.protocol import models
 
-_FILTERS = {
-    "geno": "a missing call rate above {}",
-    "hwe": "an exact Hardy-Weinberg P below {}",
-    "maf": "a minor allele frequency below {}",
-}
-_OF_MODEL = {
-    "unrelated": "The {0.samples:,} training samples had no pair with a KING-robust kinship above {0.value}.",
-    "grm": "Without the duplicates of inbred samples, {0.samples:,} were left.",
-    "train": "The {0.samples:,} training samples were given.",
-    "pca": "Their principal components were computed, and the other samples were projected onto them.",
-    "ancestry": "Those of their principal components were used that stood out from the noise.",
-}
+MOST_CLIENTS = 5  # that the paragraph names
+_NO_MISSING_CALLS = "No call was missing."
 _SCREENED = (
     "Pairs were screened by one product, with a bound that loses none, and the remaining pairs were counted "
     "exactly from their genotypes."
 )
+
+
+@dataclass(frozen=True)
+class _Input:
+    """A cohort that this job was given. The plan's may be another with the same genotypes."""
+
+    id: str
+    digest: str  # it does not come from the plan, so that clients can test `transposed` by the two
+    facts: CohortFacts
+    sources: list[str]
+    alignment: dict[str, Any] | None
+    steps: list[Step]
+    of_lookup: dict[str, str | None]
+
+    @classmethod
+    def of(cls, cohort_id: str, digest: str | None, facts: CohortFacts, labels: models.Labels) -> "_Input":
+        steps = [Step(**dict(step)) for step in labels.steps]
+        return cls(cohort_id, digest or facts.digest, facts, labels.sources, labels.alignment, steps, {})
+
+    def record(self) -> dict[str, Any]:
+        """The steps of its batches are listed apart, and its clients are among the result's `versions`."""
+        batches = [
+            {"numbers": each.numbers, "samples": each.added, "steps": [step._asdict() for step in each.steps]}
+            for each in history.stages(self.steps)
+            if isinstance(each, history.Batches)
+        ]
+        own = (step for step in self.steps if not step.step.startswith((history.OF_BATCH, history.CLIENT)))
+        described = {
+            "id": self.id,
+            "digest": self.digest,
+            "sources": self.sources,
+            "alignment": self.alignment,
+            "steps": [step._asdict() for step in own],
+            **({"batches": batches} if batches else {}),
+        }
+        return dict(msgspec.to_builtins(self.facts)) | described | self.of_lookup
 
 
 def provenance(
@@ -40,130 +71,144 @@ def provenance(
 ) -> dict[str, Any]:
     """`inputs` are this job's. `plan` is that of the job which computed the table."""
     plan = table.plan
-    a, b = (plan.b, plan.a) if table.transposed else (plan.a, plan.b)
+    of_a, of_b = (plan.b, plan.a) if table.transposed else (plan.a, plan.b)
     stepped = isinstance(plan.reducer, Analysis)
     bound, unit = (thin.ERROR_BOUND_LOG2, "step") if stepped else (ERROR_BOUND_LOG2, "chunk")
-    inputs = [
-        _input(table.a, table.a_digest, a, rows),
-        _input(table.b, table.b_digest, b, columns),
+    a, b = _Input.of(table.a, table.a_digest, of_a, rows), _Input.of(table.b, table.b_digest, of_b, columns)
+    markers = plan.markers
+    if aligned := _as_aligned(a, b):
+        a, b, markers = aligned
+    elif aligned := _as_aligned(b, a):
+        b, a, markers = aligned
+    cohorts = [a] if stepped or a.id == b.id else [a, b]
+    fitted = _Input.of(table.model, None, plan.model, model) if table.model and plan.model and model else None
+    has_steps = bool(table.row_labels and table.column_labels)  # a caller may have had the labels left out
+    clients = _clients(cohorts, fitted) if has_steps else []
+    sentences = [
+        _opening(plan, cohorts, markers, table.version),
+        _of_cohorts(cohorts) if has_steps else "How the genotypes were prepared is left out of this copy.",
+        preparation.describe_model(fitted.steps) if fitted else "",
+        *(_of_steps(plan.reducer, a.facts) if isinstance(plan.reducer, Analysis) else _of_products(plan)),
+        _of_clients(clients, table.version),
+        f"The BLAKE3 content hashes of the inputs are {a.digest} and {b.digest}."
+        if cohorts[1:]
+        else f"The BLAKE3 content hash of the input is {a.digest}.",
     ]
-    adjusted = {}
-    if table.model and plan.model and model:
-        adjusted, columns = {"model": _input(table.model, None, plan.model, model)}, model
-    markers = _as_aligned(*inputs) or _as_aligned(*inputs[::-1]) or plan.markers
     return {
         "job": job_id,
         "computed_by": table.table_id,
         "computed_at": table.computed_at.isoformat(),
         "transposed": table.transposed,
-        "inputs": inputs,
-        **adjusted,
+        "inputs": [a.record(), b.record()],
+        **({"model": fitted.record()} if fitted else {}),
         "markers_compared": markers,
         "plan": msgspec.to_builtins(plan) | {"digest": plan.digest},
         "primes": list(plan.primes),
         "check": {"test": "Freivalds", "error_bound_log2": bound, "for_each": unit},
         "rounding": msgspec.to_builtins(plan.rounding),
-        "versions": {"computed": table.version, "served": this_build()},
-        "methods": methods(
-            plan, msgspec.structs.replace(a, markers=markers), b, table.version, inputs=_inputs(rows, columns)
-        ),
+        "versions": {
+            "computed": table.version,
+            "served": this_build(),
+            "clients": ", ".join(each or "not recorded" for each in clients),
+        },
+        "methods": " ".join(filter(None, sentences)),
     }
 
 
-def methods(plan: Plan, a: CohortFacts, b: CohortFacts, version: str, *, inputs: str) -> str:
-    """A paragraph for a paper's methods section."""
-    if isinstance(plan.reducer, Analysis):
-        return _methods_of_steps(plan.reducer, a, version, inputs)
-    same = a.id == b.id
-    sentences = [
-        f"{plan.reducer.quantity} were computed with kinmul {version} "
-        + (f"among {a.samples:,} samples" if same else f"between {a.samples:,} and {b.samples:,} samples")
-        + f" at {a.markers:,} markers.",
-        inputs,
-        plan.reducer.describe_missing_calls() if a.missing or b.missing else "",
-        _arithmetic(plan),
-        "Every tile of every product was verified against the original genotypes by Freivalds' test, which "
-        f"a wrong tile passes with probability below 2^{ERROR_BOUND_LOG2}.",
+def _opening(plan: Plan, cohorts: Sequence[_Input], markers: int, build: str) -> str:
+    samples = " and ".join(f"{each.facts.samples:,}" for each in cohorts)
+    relation = "between" if cohorts[1:] else "for" if isinstance(plan.reducer, Analysis) else "among"
+    unknown = "" if "+" in build else " (the exact build was not recorded)"
+    return (
+        f"{plan.reducer.quantity} were computed with kinmul {build}{unknown} {relation} {samples} samples at "
+        f"{markers:,} markers."
+    )
+
+
+def _of_cohorts(cohorts: Sequence[_Input]) -> str:
+    names = ("first cohort", "second cohort") if cohorts[1:] else ("cohort",)
+    return " ".join(
+        f"The {name} was prepared in this order. {preparation.describe(each.steps, each.alignment)}"
+        for name, each in zip(names, cohorts, strict=True)
+    )
+
+
+def _of_steps(analysis: Analysis, cohort: CohortFacts) -> list[str]:
+    asked = ""
+    if isinstance(analysis, Pca):
+        trained = int(analysis.trains(cohort.samples).sum())
+        among = f"all {trained:,} samples" if analysis.training is None else f"{trained:,} training samples"
+        asked = f"The first {analysis.components} components (--pcs {analysis.components}) are of {among}."
+    elif isinstance(analysis, Projection):
+        asked = f"The samples were projected onto the loadings of {analysis.components} earlier components."
+    return [
+        asked,
+        analysis.describe_missing_calls_of(cohort.samples) if cohort.missing else _NO_MISSING_CALLS,
+        analysis.describe_reduction(),
+        analysis.describe_steps(thin.ERROR_BOUND_LOG2),
+    ]
+
+
+def _of_products(plan: Plan) -> list[str]:
+    how = "in exact integer arithmetic"
+    if plan.scheme == "polynomial":
+        primes = " and ".join(f"{prime:,}" for prime in plan.primes)
+        how = (
+            f"exactly with a polynomial code (Yu, Maddah-Ali and Avestimehr 2017) of {plan.p} x {plan.q} "
+            f"blocks modulo {primes}"
+        )
+    return [
+        plan.reducer.describe_missing_calls() if plan.a.missing or plan.b.missing else _NO_MISSING_CALLS,
+        f"The matrix products were computed {how}, and verified by Freivalds' test, which a wrong tile "
+        f"passes with probability below 2^{ERROR_BOUND_LOG2}.",
         _SCREENED if plan.screened else "",
         plan.reducer.describe_reduction(),
         plan.rounding.describe() if plan.rounding else "",
-        f"The BLAKE3 content hash of the input is {a.digest}."
-        if same
-        else f"The BLAKE3 content hashes of the inputs are {a.digest} and {b.digest}.",
     ]
-    return " ".join(filter(None, sentences))
 
 
-def _methods_of_steps(analysis: Analysis, a: CohortFacts, version: str, inputs: str) -> str:
-    sentences = [
-        f"{analysis.quantity} were computed with kinmul {version} for {a.samples:,} samples at "
-        f"{a.markers:,} markers.",
-        inputs,
-        analysis.describe_missing_calls_of(a.samples) if a.missing else "",
-        analysis.describe_reduction(),
-        analysis.describe_steps(thin.ERROR_BOUND_LOG2),
-        f"The BLAKE3 content hash of the input is {a.digest}.",
-    ]
-    return " ".join(filter(None, sentences))
+def _clients(cohorts: Sequence[_Input], model: _Input | None) -> list[str | None]:
+    builds = [build for each in cohorts for build in preparation.clients(each.steps)]
+    if model:
+        builds += [str(step.value) for step in model.steps if step.step == history.CLIENT] or [None]
+    return list(dict.fromkeys(builds))
 
 
-def _inputs(*sides: models.Labels) -> str:
-    """What a reader of the paper needs to know of the filters."""
-    filters = dict.fromkeys(
-        _FILTERS[step.step].format(step.value)
-        for side in sides
-        for step in side.steps
-        if step.step in _FILTERS
-    )
-    rates = dict.fromkeys(step.value for side in sides for step in side.steps if step.step == "mind")
-    sentences = [f"Samples with a missing call rate above {rate} were left out." for rate in rates]
-    sentences += [f"Markers with {' or '.join(filters)} were left out."] if filters else []
-    if any((step.step, step.value) == ("absent", "ref") for side in sides for step in side.steps):
-        sentences.append("Sites absent from a file of variant calls were taken as homozygous reference.")
-    sentences += [_OF_MODEL[step.step].format(step) for step in sides[-1].steps if step.step in _OF_MODEL]
-    if any(side.alignment for side in sides):
-        sentences.append("The provenance record lists the markers that were dropped or corrected on input.")
-    return " ".join(sentences)
+def _of_clients(clients: Sequence[str | None], build: str) -> str:
+    """Says nothing if the build that computed the result has also prepared its inputs."""
+    if set(clients) <= {build}:
+        return ""
+    named = [f"kinmul {each}" for each in clients if each]
+    named[MOST_CLIENTS:] = ["others"] * (len(named) > MOST_CLIENTS)
+    named += ["a client whose build was not recorded"] * (None in clients)
+    return f"The inputs were prepared by {' and by '.join(named)}."
 
 
-def _input(cohort_id: str, digest: str | None, cohort: CohortFacts, labels: models.Labels) -> dict[str, Any]:
-    """The digest does not come from the plan, so that clients can test `transposed` by the two."""
-    described = {
-        "id": cohort_id,
-        "digest": digest or cohort.digest,
-        "sources": labels.sources,
-        "alignment": labels.alignment,
-        "steps": [step.model_dump() for step in labels.steps],
-    }
-    return dict(msgspec.to_builtins(cohort)) | described
-
-
-def _as_aligned(few: dict[str, Any], panel: dict[str, Any]) -> int | None:
-    """If `few` were spread over this panel, gives it back its steps, and returns the markers compared.
+def _as_aligned(few: _Input, panel: _Input) -> tuple[_Input, _Input, int] | None:
+    """If `few` were spread over this panel, gives the panel back its steps. Adds the markers compared.
 
     `compared_digest` is the hash of an input at those markers alone, or None if nobody has taken it.
     """
-    if not few["steps"] or (last := few["steps"][-1])["step"] != SPREAD:
+    client = [step for step in few.steps[-1:] if step.step == history.CLIENT]
+    steps = few.steps[: len(few.steps) - len(client)]
+    if not steps or steps[-1].step != SPREAD:
         return None
-    digest, _, of_panel = str(last["value"]).partition(" ")
-    moved = [each for each in few["steps"] if each["step"].startswith(OF_PANEL)]
-    if of_panel != panel["digest"] or not moved:
+    *steps, spread = steps
+    digest, _, of_panel = str(spread.value).partition(" ")
+    own = [step for step in steps if not step.step.startswith(OF_PANEL)]
+    moved = [step._replace(step=step.step.removeprefix(OF_PANEL)) for step in steps if step not in own]
+    if of_panel != panel.digest or not moved:
         return None
-    few |= {
-        "steps": [each for each in few["steps"][:-1] if each not in moved],
-        "compared_digest": digest or None,
-    }
-    panel["steps"] += [each | {"step": each["step"].removeprefix(OF_PANEL)} for each in moved]
-    panel |= {"alignment": last["counts"] or None, "compared_digest": None}
-    return int(moved[-1]["markers"])
-
-
-def _arithmetic(plan: Plan) -> str:
-    if plan.scheme != "polynomial":
-        return "The matrix products were computed in exact integer arithmetic."
-    form = ", in its systematic, two-variable form," if plan.systematic else ""
+    earlier = panel.steps
+    if earlier and earlier[-1].step != APPEND:  # so that its own steps are not taken for this client's
+        earlier = [*earlier, *history.unknown_client(earlier)]
     return (
-        "The matrix products were computed exactly with a polynomial code (Yu, Maddah-Ali and Avestimehr "
-        f"2017){form} of {plan.p} x {plan.q} blocks at {plan.workers} points, modulo "
-        f"{' and '.join(f'{prime:,}' for prime in plan.primes)}."
+        replace(few, steps=own + client, of_lookup={"compared_digest": digest or None}),
+        replace(
+            panel,
+            steps=[*earlier, *moved, *client],
+            alignment=spread.counts or None,
+            of_lookup={"compared_digest": None},
+        ),
+        moved[-1].markers,
     )

@@ -4,7 +4,7 @@ Several sources have the same markers here, and keep the same. So their samples 
 plink2 would count them in the merged cohort.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from fractions import Fraction
 from functools import cached_property
 
@@ -15,6 +15,7 @@ from kinmul.data import hardy
 from kinmul.data.cohorts.chromosomes import AUTOSOME, Kinds, X, Y, kinds_of
 from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.source import Source
+from kinmul.data.history import NONFOUNDERS, POOLED
 from kinmul.data.labels import FEMALES, FOUNDERS, MALES, Step
 from kinmul.data.packing import MISSING
 from kinmul.data.tallies import MISSED, SKIPPED
@@ -38,8 +39,17 @@ def filter_by_calls(sources: Sequence[Source], reading: Reading, kinds: Kinds | 
         p_values = Equilibrium(sources, kinds, reading, counts).p_values
     kept, steps = choose_markers(counts, reading, p_values)
     columns = np.flatnonzero(kept).tolist()
+    steps = [*_how_counted(sources, reading), *steps]
     noted = (source.noting(step._replace(samples=source.samples) for step in steps) for source in sources)
     return [source.take(columns) for source in noted]
+
+
+def _how_counted(sources: Sequence[Source], reading: Reading) -> Iterator[Step]:
+    """The steps that say whose calls the filters of markers count, without their numbers of samples."""
+    if sources[1:]:
+        yield Step(POOLED, float(sum(source.samples for source in sources)), 0, sources[0].markers, {})
+    if reading.nonfounders and reading.hwe is not None:
+        yield Step(NONFOUNDERS, None, 0, sources[0].markers, {})
 
 
 def choose_markers(
