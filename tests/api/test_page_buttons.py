@@ -72,7 +72,18 @@ def test_a_version_that_came_after_the_question_is_not_deleted(page: Page, ann: 
         expect(page.locator("#ask-error")).to_contain_text("have changed meanwhile, so nothing was deleted")
         assert stored(ann) == {each.id for each in versions}
         press(page, "Keep it")
+
+    def append_first(route):
+        versions.append(client.append(versions[-1], genotypes(7)))
+        route.continue_()
+
+    page.route("**/v1/cohorts/*all_versions*", append_first, times=1)  # after the page's own look
     press(page, "Delete", row("panel (version 3)"))
+    press(page, "Delete", "#ask")
+    expect(page.locator("#ask-error")).to_contain_text("nothing was deleted")
+    assert len(stored(ann)) == 4
+    press(page, "Keep it")
+    press(page, "Delete", row("panel (version 4)"))
     press(page, "Delete", "#ask")
     expect(page.locator("#ask")).to_be_hidden()
     assert not stored(ann)
