@@ -49,7 +49,7 @@ def counts(left: Packed, right: Packed, markers: int, stop: kernel.Stop | None =
 
 
 def relationships(summed: NDArray[np.int64], counted: NDArray[np.int64]) -> Matrix:
-    """A pair that shares no marker is taken to be unrelated."""
+    """A pair that shares no marker gets 0. New plans refuse it before, in `shared_markers.py`."""
     return np.asarray(summed / (np.maximum(counted, 1) * _UNITS))
 
 
@@ -82,7 +82,7 @@ def distortion(
 def correction(samples: NDArray[np.intp], values: Matrix, rates: Matrix) -> Steps[Vectors]:
     """For these samples, with these call rates. `values` has each marker's three standardised genotypes.
 
-    A pair that shares no marker is taken to be unrelated.
+    A pair that shares no marker gets 0, as in `relationships`.
     """
     summed, counted = (np.zeros((len(samples), len(samples)), np.float32) for _ in range(2))
     bands = [slice(top, top + _TILE) for top in range(0, len(samples), _TILE)]

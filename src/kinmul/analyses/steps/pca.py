@@ -22,7 +22,7 @@ from numpy.typing import NDArray
 
 from kinmul.analyses.grm import HAPLOID_CALLS
 from kinmul.analyses.review import too_few_to_place
-from kinmul.analyses.steps import ancestry, lanczos, pair_counts, standardised
+from kinmul.analyses.steps import ancestry, lanczos, pair_counts, shared_markers, standardised
 from kinmul.analyses.steps.interface import Analysis, Answer, Genotypes, MatrixStep, NoAnswer, Steps
 from kinmul.analyses.steps.standardised import Standardised
 from kinmul.arithmetic.thin import dense
@@ -43,6 +43,7 @@ VERSION, _FIRST_ROUNDING = 2, 1e-6
 WITH_MISSING_CALLS = 3
 MARKING_FEW_CALLS = 4  # of `Pca`. Version 3 did not mark the samples that have too few calls
 FITTING_LOADINGS = 5  # of `Pca`. Version 4 did not test `MOST_MISPLACEMENT`
+SHARING_MARKERS = 6  # of `Pca`. Version 5 took two samples that share no marker to be unrelated
 MOST_MISPLACEMENT = 0.05  # of a component's length, by which the training samples' projections may miss it
 MOST_MISPLACEMENT_OF_NOISE = 0.5  # of one that does not stand out, which they miss by the share missing
 # Each missing call adds a rounding error to a sample's sum, and the sum is divided by its call rate. So if
@@ -149,10 +150,12 @@ class Pca(Analysis, frozen=True, tag="pca"):
         return 1 + self.components
 
     def as_planned(self, *, has_missing: bool) -> Self:
-        return replace(self, version=FITTING_LOADINGS) if has_missing else self
+        return replace(self, version=SHARING_MARKERS) if has_missing else self
 
     @property
     def protocol(self) -> int:
+        if self.version >= SHARING_MARKERS:
+            return 20
         return 19 if self.version >= WITH_MISSING_CALLS else super().protocol
 
     def trains(self, samples: int) -> NDArray[np.bool_]:
@@ -177,6 +180,9 @@ class Pca(Analysis, frozen=True, tag="pca"):
         trains = self.trains(genotypes.samples) & (rates > 0)
         if (count := int(trains.sum())) <= self.components:
             raise NoAnswer(f"only {count:,} training samples have calls; ask for fewer components than that")
+        calls = np.rint(rates * genotypes.markers).astype(np.int64)
+        if self.version >= SHARING_MARKERS:
+            yield from self._require_shared_markers(genotypes, calls, trains)
         frequencies = yield from standardised.frequencies(genotypes, trains)
         fine = self.version >= WITH_MISSING_CALLS and _has_few_calls(rates)
         z = Standardised(genotypes, frequencies, fine=fine)
@@ -212,9 +218,18 @@ class Pca(Analysis, frozen=True, tag="pca"):
         scores[:, trains] = found.vectors
         values = values / 2 if self.haploid else values
         summary = np.array([[count, *values], [passes, *found.residuals]], np.float32)
-        few = too_few_to_place(np.rint(rates * genotypes.markers), genotypes.markers) & (rates > 0)
+        few = too_few_to_place(calls, genotypes.markers) & (rates > 0)
         marks = np.where(few & (self.version >= MARKING_FEW_CALLS), np.where(trains, rates, -rates), trains)
         return Answer(summary, _with_first(marks, scores), _with_first(frequencies, loadings))
+
+    def _require_shared_markers(
+        self, genotypes: Genotypes, calls: NDArray[np.int64], trains: NDArray[np.bool_]
+    ) -> Steps[None]:
+        """Its steps take the memory that the search will need later, at 40 bytes for each number."""
+        samples, markers = genotypes.samples, genotypes.markers
+        width = self.working_bytes(samples, markers) // (40 * (samples + markers))
+        yield from shared_markers.require_for_training(calls, markers, trains, width)
+        yield from shared_markers.require_for_projecting(calls, markers, trains, MOST_MISPLACEMENT)
 
     def _fitted_loadings(
         self, genotypes: Genotypes, z: Standardised, found: "_Found", trains: NDArray[np.bool_], rates: Matrix

@@ -20,6 +20,7 @@ from kinmul.client.export.destinations import sidecar
 from kinmul.client.transport.transfer import Progress, in_parallel
 from kinmul.client.verify import ancestry, recheck_pca
 from kinmul.client.verify.recheck_pca import Floats
+from kinmul.client.verify.sampling import only
 from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.source import Source
 from kinmul.data.labels import is_haploid
@@ -102,6 +103,7 @@ def compare(path: Path, saved: Saved, source: Source, progress: Progress | None)
     require(_near(scores[~trains], projected[~trains]), "a sample's projection is wrong")
     if saved.values is None:
         return
+    _require_shared_markers(path, cohort, calls, trains)
     require(np.allclose(saved.frequencies, cohort.frequencies_among(trains), 1e-6, 0), "a frequency is wrong")
     is_counted = saved.version != 1 and (saved.kept_matrix or saved.trains.sum() <= _PAIRS_COUNTED)
     matrix = _Relationships(cohort, trains, calls, is_counted=bool(is_counted))
@@ -120,6 +122,47 @@ def compare(path: Path, saved: Saved, source: Source, progress: Progress | None)
     require(not omitted, f"a component with an eigenvalue of at least {omitted:.6g} is left out")
 
 
+def _require_shared_markers(
+    path: Path, cohort: "_Cohort", calls: NDArray[np.int64], trains: NDArray[np.bool_]
+) -> None:
+    """Raises `Corrupt` for components that earlier versions computed although markers were lacking."""
+    source = cohort.source
+
+    def name(row: int) -> str:
+        return source.labels.iid(int(row))
+
+    def fail(fault: str) -> None:
+        raise Corrupt(
+            f"the components in {path} are not valid: {fault}. Do not use them; `kinmul pca` now refuses "
+            "such a cohort, and says what to do"
+        )
+
+    for one, other in itertools.islice(_without_shared_marker(source, calls, trains), 1):
+        fail(f"the training samples {name(one)} and {name(other)} share no called marker")
+    if (trains | (calls == 0)).all():
+        return
+    known = sum(cohort.each(lambda rows, codes: recheck_pca.totals(codes[trains[rows]])[0])) > 0
+    shared = np.concatenate(list(cohort.each(lambda _, codes: recheck_pca.calls(codes[:, known]))))
+    for row in np.flatnonzero(calls - shared > _MOST_MISPLACEMENT[0] * calls)[:1]:
+        unknown = calls[row] - shared[row]
+        fail(
+            f"{name(row)} has {unknown:,} of its {calls[row]:,} calls at markers that no training sample has"
+        )
+
+
+def _without_shared_marker(
+    source: Source, calls: NDArray[np.int64], trains: NDArray[np.bool_]
+) -> Iterator[tuple[int, int]]:
+    """The pairs of training samples that share no marker. Their calls add up to at most all markers."""
+    doubtful = np.flatnonzero(trains & (calls + calls[trains].min(initial=source.markers) <= source.markers))
+    bands = [doubtful[top : top + _BAND] for top in range(0, len(doubtful), _BAND)]
+    for rows, columns in itertools.combinations_with_replacement(bands, 2):
+        if calls[rows].min() + calls[columns].min() <= source.markers:
+            left, right = (only(source, band).packed(0, len(band)) for band in (rows, columns))
+            for row, column in np.argwhere(~recheck_pca.share_a_marker(left, right, source.markers)):
+                yield rows[row], columns[column]
+
+
 def spans_components(source: Source, designs: Floats, trains: NDArray[np.bool_]) -> bool:
     """Whether a column of ones and k others span the ones and the first k principal components.
 
@@ -130,6 +173,8 @@ def spans_components(source: Source, designs: Floats, trains: NDArray[np.bool_])
     cohort = _Cohort(source, unweighted.frequencies_among(trains), None)
     ways = [False, True] if trains.sum() > _PAIRS_COUNTED else [True]
     trains, others = trains & (calls > 0), ~trains & (calls > 0)
+    if any(_without_shared_marker(source, calls, trains)):
+        return False
     basis = designs @ np.linalg.pinv(np.linalg.qr(designs[trains], "r"))
     for is_counted in ways:
         matrix = _Relationships(cohort, trains, calls, is_counted=is_counted)

@@ -38,6 +38,18 @@ def standardised(codes: NDArray[np.uint8], frequencies: Floats) -> Floats:
     return z
 
 
+def share_a_marker(left: NDArray[np.uint8], right: NDArray[np.uint8], markers: int) -> NDArray[np.bool_]:
+    """For each pair of these packed rows, whether some marker is called in both."""
+    found = np.zeros((len(left), len(right)), bool)
+    for first in range(0, markers, _SLAB):
+        slabs = (side[:, first // 4 : (first + _SLAB) // 4] for side in (left, right))
+        a, b = ((codes_of(each, markers - first) != _NO_CALL).astype(np.float32) for each in slabs)
+        found |= a @ b.T > 0
+        if found.all():
+            break
+    return found
+
+
 def pairs_shortfall(bands: Sequence[NDArray[np.uint8]], frequencies: Floats) -> Floats:
     """What each pair gains if its sum is divided by its own number of markers.
 

@@ -1,0 +1,84 @@
+"""Makes sure that the samples of a PCA share called markers.
+
+Two samples that share none have no entry in the relationship matrix, so the matrix has no eigenvectors.
+
+**The bound.** Take any set of s markers. If one sample has a calls among them, another has b, and a + b > s,
+then the two share a marker. So a sample shares one with every other if its a, plus the least b of any sample,
+exceeds s. Such a sample is *cleared*.
+
+The first set is all the markers, which takes no step and clears everybody in an ordinary cohort. Each further
+set is the markers that one uncleared sample has. For that sample a = s, so the bound is exact: either it is
+cleared, or some sample shares no marker with it. The same set usually clears the rest of its array too.
+"""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from kinmul.analyses.steps.interface import NoAnswer, Steps
+from kinmul.analyses.steps.standardised import planes_of
+from kinmul.arithmetic.thin.step import Step
+
+Counts = NDArray[np.int64]
+Mask = NDArray[np.bool_]
+
+_NUMBERING = "Samples are numbered from 1, in the cohort's order after any filters."
+
+
+def require_for_training(calls: Counts, markers: int, trains: Mask, width: int) -> Steps[None]:
+    """Raises `NoAnswer` if two training samples share no marker. A step has at most `width` columns."""
+    uncleared = np.flatnonzero(trains & (calls + calls[trains].min() <= markers))
+    uncleared = uncleared[np.argsort(calls[uncleared], kind="stable")]
+    while len(uncleared) > 1 and calls[uncleared[:2]].sum() <= markers:
+        chosen = uncleared[:width]
+        alone = np.arange(len(calls)) == chosen[:, None]
+        shared = (yield from _calls_at_markers_of(alone))[:, uncleared]
+        least = shared.min(axis=1)
+        if not least.all():
+            first = least.argmin()
+            raise NoAnswer(_describe_pair(calls, markers, chosen[first], uncleared[shared[first] == 0]))
+        is_cleared = (shared + least[:, None] > calls[chosen, None]).any(axis=0)
+        uncleared = uncleared[~is_cleared]
+
+
+def require_for_projecting(calls: Counts, markers: int, trains: Mask, tolerance: float) -> Steps[None]:
+    """Raises `NoAnswer` if over this share of a sample's calls are at markers that no training sample has.
+
+    A projection is a mean over all of a sample's calls, and such a marker has no loading. So the sample
+    would be placed too near to zero, by exactly that share.
+    """
+    most_unknown = markers - calls[trains].max()
+    if not (~trains & (calls > 0) & (most_unknown > tolerance * calls)).any():
+        return
+    [known] = yield from _calls_at_markers_of(trains[None])
+    misplaced = np.flatnonzero(calls - known > tolerance * calls)
+    if len(misplaced):
+        first = misplaced[0]
+        raise NoAnswer(
+            f"sample {first + 1:,} cannot be projected: {calls[first] - known[first]:,} of its "
+            f"{calls[first]:,} calls are at markers that no training sample has, so it would be placed too "
+            f"near to zero (samples like it: {len(misplaced) - 1:,}). Drop those markers with --geno or "
+            "--extract, add samples that have them to --train, or leave such samples out with --remove. "
+            f"{_NUMBERING}"
+        )
+
+
+def _calls_at_markers_of(groups: Mask) -> Steps[Counts]:
+    """(groups, samples): each sample's calls at the markers that any member of a group has."""
+    planes = planes_of(has_missing=True)
+    _, lacking = yield Step("samples", planes, groups.astype(np.int32)[None])
+    thin = np.zeros((2, *lacking.shape), np.int32)
+    thin[1] = lacking < groups.sum(axis=1)[:, None]
+    [missed] = yield Step("markers", planes, thin)
+    return np.asarray(thin[1].sum(axis=1, dtype=np.int64)[:, None] - missed)
+
+
+def _describe_pair(calls: Counts, markers: int, sample: int, others: NDArray[np.intp]) -> str:
+    other = others.min()
+    more = f" and {len(others) - 1:,} more" if len(others) > 1 else ""
+    return (
+        f"sample {sample + 1:,} (called at {calls[sample]:,} of {markers:,} markers) shares no called marker "
+        f"with sample {other + 1:,} (called at {calls[other]:,}){more}. Their relationship is undefined, so "
+        "there are no principal components. If such samples have failed, leave them out with --mind. If they "
+        "were typed on panels without a common marker, analyse each panel by itself with --keep, or name the "
+        f"samples that were typed on both with --train. {_NUMBERING}"
+    )
