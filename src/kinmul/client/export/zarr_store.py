@@ -99,9 +99,15 @@ def open_xarray(table: Table, chunks: DaskChunks) -> "xarray.DataArray":
     import xarray  # an extra
 
     group = xarray.open_zarr(TableStore(table), chunks=chunks, consolidated=False, zarr_format=3)
-    samples = {"row": table.row_samples, "column": table.column_samples}
+    named = table.labelled
+    coordinates = {
+        "row": ("row", named.row_samples),
+        "column": ("column", named.column_samples),
+        "row_fid": ("row", named.row_families),
+        "column_fid": ("column", named.column_families),
+    }
     labelled: xarray.DataArray = group[ARRAY].assign_coords(
-        {axis: ids for axis, ids in samples.items() if ids}
+        {name: (axis, ids) for name, (axis, ids) in coordinates.items() if ids}
     )
     return labelled.assign_attrs(provenance=json.dumps(table.provenance))
 

@@ -98,6 +98,8 @@ class Table(TiledMatrix[np.int32]):
     def to_xarray(self, chunks: "DaskChunks" = None) -> "xarray.DataArray":
         """A lazy DataArray whose `row` and `column` coordinates are the sample IDs.
 
+        If the samples have family IDs, those are the coordinates `row_fid` and `column_fid`.
+
         Args:
             chunks: As in `xarray.open_zarr`. With `{}` the data is a Dask array with one chunk for each tile.
         """
