@@ -19,7 +19,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from kinmul.analyses import grm_screen
+from kinmul.analyses import grm_screen, storage, undefined
 from kinmul.analyses.interface import ExactTile, Reducer
 from kinmul.analyses.terms import Counts, RealTerms, Rounding, choose_rounding
 from kinmul.arithmetic.kernel.operand import CALLED, DOSAGE, GenotypeCoding
@@ -49,6 +49,16 @@ def select(
     return found
 
 
+def _undefined_in(tile: ExactTile) -> NDArray[np.void]:
+    """The UNDEFINED records of a tile with missing calls. Its last product counts each pair's markers."""
+    if tile.recounted is None:
+        return undefined.in_tile(tile.unpadded[-1] == 0, tile.rows, tile.columns)
+    rows, columns, _, markers = tile.recounted.T  # a pair without markers always passes the screen
+    return undefined.of_pairs(
+        rows[markers == 0] + tile.rows.start, columns[markers == 0] + tile.columns.start
+    )
+
+
 def _moments(counts: NDArray[np.signedinteger]) -> list[NDArray[np.float64]]:
     """Each marker's n called samples, its s copies, and n² · 2p(1 − p) = s(2n − s) / 2."""
     called = counts[:, :3].sum(axis=1).astype(np.float64)
@@ -59,6 +69,9 @@ def _moments(counts: NDArray[np.signedinteger]) -> list[NDArray[np.float64]]:
 class GrmReducer(Reducer, frozen=True, tag="grm"):
     method: Method = "gcta"
     haploid: bool | msgspec.UnsetType = msgspec.UNSET  # set only if it is true
+    # Whether the result records what missing calls have done: a sparse matrix's tiles may end in UNDEFINED
+    # records, and VanRaden's plan names any `Rescaled` samples. New plans say so where either applies.
+    reviews_missing: bool | msgspec.UnsetType = msgspec.UNSET
 
     has_terms = True
     needs_autosomes = True
@@ -72,6 +85,11 @@ class GrmReducer(Reducer, frozen=True, tag="grm"):
 
     def with_method(self, method: str) -> Self:
         return msgspec.structs.replace(self, method=method)
+
+    def as_planned(self, *, has_missing: bool) -> Self:
+        if has_missing and (self.minimum is not None or self.method == "vanraden"):
+            return msgspec.structs.replace(self, reviews_missing=True)
+        return self
 
     def centres(self, *, has_missing: bool) -> bool:
         return self.method == "vanraden" and not has_missing and not self.haploid
@@ -142,6 +160,13 @@ class GrmReducer(Reducer, frozen=True, tag="grm"):
         if self.minimum is None:
             return np.stack([values, *shared], dtype="<f8")
         return select(values, markers, tile.rows, tile.columns, self.minimum)
+
+    def laid_out(self, tile: ExactTile) -> NDArray[np.generic]:
+        entries = super().laid_out(tile)
+        if self.minimum is None or not self.reviews_missing:
+            return entries
+        records = _undefined_in(tile)
+        return np.concatenate([entries, storage.lay_out(records)]) if len(records) else entries
 
     def _of_recounted(self, tile: ExactTile, recounted: NDArray[np.integer]) -> NDArray[np.void]:
         assert tile.rounding and self.minimum

@@ -186,9 +186,14 @@ class ChanceEntries:
             np.add.at(self._by_chance, np.concatenate([chance["row"], chance["column"]]), 1)
             yield entries
 
+    @property
+    def diagonal(self) -> NDArray[np.void]:
+        """Each sample's own record, once all have been watched."""
+        return np.concatenate(self._diagonals)
+
     def describe(self, ids: SourceLabels) -> str:
         """Names the samples that lack calls, and then others that share too few. Empty if there are none."""
-        diagonal, sentences = np.concatenate(self._diagonals), []
+        diagonal, sentences = self.diagonal, []
         calls = diagonal["markers"]
         lacking = (calls * self._cutoff**2 < SCATTERS**2) & (calls < np.median(calls) / 2)
         if len(poor := diagonal[lacking | np.isnan(diagonal["value"])]):

@@ -278,7 +278,7 @@ class _Stages:
                 "ancestry. --train names unrelated ones."
             )
         matrix = self._run([], self.computing, reducer="grm", method="gcta", minimum=inbred.LEAST_ENTRY)
-        rows = inbred.without_duplicates(rows, found, matrix.read())
+        rows = inbred.without_duplicates(rows, found, matrix._records())
         self._record("grm", matrix.outline.job, len(rows))
         return rows
 

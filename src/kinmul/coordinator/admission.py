@@ -12,7 +12,7 @@ from functools import cached_property, partial
 import msgspec
 import numpy as np
 
-from kinmul.analyses import terms
+from kinmul.analyses import chips, terms
 from kinmul.analyses.centring import Centring
 from kinmul.analyses.grm import GrmReducer
 from kinmul.analyses.kinds import BY_KIND, WITH_NUMBERS, AnyReducer
@@ -46,7 +46,7 @@ from kinmul.planning.costs import Forecast, predict, tile_count
 from kinmul.planning.plan import CohortFacts, Plan, Request
 from kinmul.planning.planner import plan_for
 from kinmul.planning.steps import plan_steps
-from kinmul.protocol import count_sums, models
+from kinmul.protocol import count_sums, models, numbers
 from kinmul.scheduling import fairness
 from kinmul.store import keys
 from kinmul.store.client import Changed
@@ -306,7 +306,21 @@ async def _request(service: Service, resolved: ResolvedSubmission) -> tuple[Requ
         rounding = request.reducer.rounding(counts, digest(packed))
         return msgspec.structs.replace(request, rounding=rounding), bytes(compress(packed))
 
-    return await service.aside(round_terms)
+    request, stored = await service.aside(round_terms)
+    if isinstance(request.reducer, GrmReducer) and request.reducer.method == "vanraden" and cohort.missing:
+        rescaled = await _rescaled(service, resolved.user, cohort, counts)
+        request = msgspec.structs.replace(request, rescaled=rescaled)
+    return request, stored
+
+
+async def _rescaled(
+    service: Service, user: str, cohort: CohortFacts, counts: terms.Counts
+) -> chips.Rescaled | None:
+    """Has the workers add up the variances of each sample's markers."""
+    weights = await service.aside(chips.weights, counts)
+    frame = await service.aside(numbers.compress, weights)
+    [tally], _ = await service.runner.deriver.tally(user, cohort, np.arange(cohort.samples), (frame,))
+    return await service.aside(chips.rescaled, weights, tally)
 
 
 def room_for(plan: Plan) -> int:

@@ -18,6 +18,7 @@ from typing import Literal, NamedTuple
 import msgspec
 import numpy as np
 
+from kinmul.analyses.chips import Rescaled
 from kinmul.analyses.grm import GrmReducer
 from kinmul.analyses.kinds import AnyReducer
 from kinmul.analyses.steps.interface import Analysis
@@ -106,6 +107,7 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
     rounding: Rounding | None = None  # if the reducer has terms
     centred_by: str | None = None  # if it centres instead: the digest of the markers' counts
     counts_checksum: int | None = None  # in either case: what the workers' checksums of those add up to
+    rescaled: Rescaled | None = None  # in VanRaden's matrix, if any samples' entries are
     scheme: Scheme = "polynomial"
     p: int | None = None
     q: int | None = None
@@ -156,6 +158,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     rounding: Rounding | None = None  # if the reducer has terms
     centred_by: str | None = None  # if it centres instead: the digest of the markers' counts
     counts_checksum: int | None = None  # as in `Request`. Plans of commit fe26d86 and earlier have none
+    rescaled: Rescaled | msgspec.UnsetType = msgspec.UNSET  # as in `Request`
     # Tasks hold their rows for one span of the markers at a time. That changes no reply.
     splits_markers: bool | msgspec.UnsetType = msgspec.UNSET
     # PC-Relate's model of ancestry. It is the job's second cohort in the ledger, and `b` is then `a`.
@@ -184,6 +187,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, dict=True):
         """The least that a node must speak to take part."""
         has_grown = self.a.earlier or self.b.earlier or self.earlier or any(self.reducer.newcomers)
         if isinstance(self.reducer, GrmReducer | Pca) and self.reducer.haploid:
+            return 20
+        if isinstance(self.reducer, GrmReducer) and self.reducer.reviews_missing:
             return 20
         if isinstance(self.reducer, Analysis):
             return self.reducer.protocol

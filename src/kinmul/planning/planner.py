@@ -6,6 +6,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from functools import cache
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from kinmul.arithmetic.coding import field, grid
@@ -288,6 +289,7 @@ def _codes(request: Request, pool: int) -> Iterator[Plan]:
         rounding=request.rounding,
         centred_by=request.centred_by,
         counts_checksum=request.counts_checksum,
+        rescaled=request.rescaled or UNSET,
         scheme=request.scheme,
         basis="grid",
         p=1,

@@ -5,19 +5,19 @@ import os
 import re
 import warnings
 from collections import deque
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from itertools import chain, cycle, groupby, islice
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Literal, Self, cast
+from typing import TYPE_CHECKING, Any, Literal, Self, TypeVar, cast
 
 import numpy as np
 from numpy.typing import NDArray
 
-from kinmul.analyses import grm, storage
+from kinmul.analyses import grm, storage, undefined
 from kinmul.analyses.review import ChanceEntries
-from kinmul.client import facts
+from kinmul.client import facts, undefined_notes
 from kinmul.client.export import pcs, saige
 from kinmul.client.export.destinations import check_file, open_text, together
 from kinmul.client.export.grm_notes import method_in
@@ -34,7 +34,14 @@ from kinmul.protocol import models
 if TYPE_CHECKING:
     import pandas
 
+R = TypeVar("R")
 Format = Literal["gcta", "gemma", "saige"]
+
+INDEFINITE = (
+    "Calls are missing, so this matrix may not be positive semi-definite, which programs for mixed models "
+    "such as rrBLUP require. If yours does, impute the calls first, or keep the markers that all samples "
+    "have with --geno 0."
+)
 
 _BLOCK_ENTRIES = 1 << 23  # that are gathered before they are written, so that each write is long
 # GCTA reads two words for each sample, and SAIGE guesses the separator. GEMMA reads no IDs.
@@ -44,16 +51,12 @@ _OWN_ENDINGS = {".bin", ".mtx", ".sp", ".txt", ".txt.gz"}  # of the files that h
 _MAIN_ENDINGS = (*sorted(_OWN_ENDINGS), "", ".gz", ".zst")  # GCTA's and plink2's text goes by the .grm.id too
 
 
-class RelationshipMatrix(TiledMatrix[np.float64]):
-    """A whole relationship matrix.
+class IndefiniteWarning(UserWarning):
+    """A matrix has missing calls, so it may not be positive semi-definite."""
 
-    It is indexed like a numpy array, and fetches only what an index touches.
-    """
 
-    dtype = np.dtype(np.float64)
-
-    def __repr__(self) -> str:
-        return f"<kinmul.RelationshipMatrix of job {self.outline.job}: {len(self):,} samples>"
+class _Matrix(StoredResult):
+    """What whole and sparse relationship matrices have in common."""
 
     def _repr_html_(self) -> str:
         return facts.html(facts.of_result(self.outline, self.shape))
@@ -63,19 +66,87 @@ class RelationshipMatrix(TiledMatrix[np.float64]):
         """The sample IDs, if the cohort's files had any."""
         return self.row_samples
 
+    @property
+    def families(self) -> list[str] | None:
+        """The family IDs, if the cohort's files had any."""
+        return self.labelled.row_families
+
+    def _warnings_of_inputs(self) -> list[str]:
+        found = super()._warnings_of_inputs()
+        rescaled = cast(dict[str, Any], self.provenance["plan"]).get("rescaled")
+        if rescaled:
+            factors = " to ".join(dict.fromkeys(f"{factor:.2f}" for factor in rescaled["factors"]))
+            found.append(
+                f"Samples whose entries are on another scale ({rescaled['samples']:,}): "
+                f"{undefined_notes.named(rescaled['rows'], self.ids[0])}. VanRaden's formula divides by the "
+                "mean variance of all markers, and these samples were typed at markers with another "
+                f"variance, as on a smaller chip. So their entries are off by a factor of {factors}. Use "
+                "--method gcta, which scales each marker by itself, or keep the markers that all chips have "
+                "with --geno 0.05, or impute the missing calls."
+            )
+        return found
+
+
+class RelationshipMatrix(_Matrix, TiledMatrix[np.float64]):
+    """A whole relationship matrix.
+
+    It is indexed like a numpy array, and fetches only what an index touches.
+    """
+
+    dtype = np.dtype(np.float64)
+    _undefined: NDArray[np.int64] | None = None  # each sample's number of NaN, once all have been seen
+
+    def __repr__(self) -> str:
+        return f"<kinmul.RelationshipMatrix of job {self.outline.job}: {len(self):,} samples>"
+
     def describe(self) -> str:
         """Says which matrix this is, since they are easily mistaken for each other."""
         return statement(self)
 
     def to_numpy(self) -> NDArray[np.float64]:
         """Downloads the whole matrix."""
-        return self[:]
+        matrix = self._rows(range(len(self)))
+        if _has_missing(self):
+            self._undefined = np.array([np.count_nonzero(np.isnan(row)) for row in matrix])
+        self._warn()
+        return matrix
 
-    def to_pandas(self) -> "pandas.DataFrame":
-        """The whole matrix, with the sample IDs on both axes. It needs pandas."""
+    def to_pandas(self, *, families: bool = False) -> "pandas.DataFrame":
+        """The whole matrix, with the sample IDs on both axes. It needs pandas.
+
+        The labels are the IIDs. If an IID repeats, they are pairs of FID and IID, in a MultiIndex.
+
+        Args:
+            families: Labels by FID and IID even if no IID repeats.
+        """
         import pandas
 
-        return pandas.DataFrame(self.to_numpy(), index=self.samples, columns=self.samples)
+        labels: list[str] | pandas.MultiIndex | None = self.samples
+        has_namesakes = self.families and self.samples and len(set(self.samples)) < len(self)
+        if families or has_namesakes:
+            ids = self.identities(columns=[])[0]
+            levels = [ids.get("FID1") or ["0"] * len(self), ids["IID1"]]
+            labels = pandas.MultiIndex.from_arrays(levels, names=["FID", "IID"])
+        return pandas.DataFrame(self.to_numpy(), index=labels, columns=labels)
+
+    def undefined_entries(self) -> NDArray[np.int64]:
+        """For each sample, how many entries of its row are NaN. It may download the matrix."""
+        if not _has_missing(self):
+            return np.zeros(len(self), np.int64)
+        if self._undefined is None:
+            deque(self._each_by_column(lambda *_: None, None), maxlen=0)
+        return cast(NDArray[np.int64], self._undefined)
+
+    def each_block(
+        self, use: Callable[[int, int, NDArray[np.float64]], R], progress: Progress | None = None
+    ) -> Iterator[R]:
+        """Reads the whole matrix block by block, and yields what `use` returns for each.
+
+        Args:
+            use: Is called on several threads with a block's first row, its first column and its entries.
+            progress: Is called with the number of tiles read, and their total.
+        """
+        return super().each_block(lambda top, left, block: use(top, left, self._warn_of_nan(block)), progress)
 
     def save(
         self,
@@ -97,7 +168,6 @@ class RelationshipMatrix(TiledMatrix[np.float64]):
         """
         if sparse is not None and not np.isfinite(sparse := float(sparse)):
             raise Refused("bad-input", f"sparse must be a finite number, and not {sparse}")
-        caution = ""
         with _drafts(
             self, files(Path(prefix), sparse=sparse is not None, format=format), format, sparse
         ) as drafts:
@@ -106,13 +176,70 @@ class RelationshipMatrix(TiledMatrix[np.float64]):
             elif sparse is None:
                 self._write_triangles(drafts, progress)
             else:
-                caution = _write_sparse(self, drafts, format, sparse, self._reaching(sparse, progress))
-        self._warn()
-        if caution:
-            warnings.warn(caution, stacklevel=2)
+                chance = _write_sparse(self, drafts, format, sparse, self._reaching(sparse, progress))
+        if sparse is None:
+            self._warn()
+            return
+        left_out = undefined_notes.describe(self.undefined_entries(), self.ids[0], sparse=True)
+        for text in filter(None, [*self._warnings_of_inputs(), *left_out, chance.describe(self.ids[0])]):
+            warnings.warn(text, stacklevel=2)
 
     def _notes(self) -> dict[str, object]:
         return _notes(self, None)
+
+    def _warnings_of_entries(self) -> list[str]:
+        counts = self.undefined_entries()
+        return undefined_notes.describe(counts, self.ids[0], sparse=False) if counts.any() else []
+
+    def _warn(self) -> None:
+        """The command and the page show `INDEFINITE` in the description, which Python does not print."""
+        for text in self.warnings():
+            warnings.warn(text, stacklevel=3)
+        if _has_missing(self):
+            warnings.warn(INDEFINITE, IndefiniteWarning, stacklevel=3)
+
+    def _grid(self, rows: NDArray[np.intp], columns: NDArray[np.intp]) -> NDArray[np.float64]:
+        return self._warn_of_nan(super()._grid(rows, columns))
+
+    def _points(self, rows: NDArray[np.intp], columns: NDArray[np.intp]) -> NDArray[np.float64]:
+        return self._warn_of_nan(super()._points(rows, columns))
+
+    def _warn_of_nan(self, entries: NDArray[np.float64]) -> NDArray[np.float64]:
+        """Gives the warnings for a part of the matrix, without reading the rest."""
+        if not _has_missing(self):
+            return entries
+        found, count = self._warnings_of_inputs(), np.count_nonzero(np.isnan(entries))
+        if count:
+            found.append(
+                f"Some of the entries that you read are NaN ({count:,}), since their two samples share no "
+                "called marker. The matrix's `.warnings()` names the samples."
+            )
+        for text in found:
+            warnings.warn(text, stacklevel=4)
+        return entries
+
+    def _rows(self, rows: range) -> NDArray[np.float64]:
+        """Reads whole rows, without a warning."""
+        return super()._grid(np.array(rows), np.arange(len(self)))
+
+    def _each_by_column(
+        self, use: Callable[[int, range, range, NDArray[np.float64]], R], progress: Progress | None
+    ) -> Iterator[R]:
+        """Yields what `use` makes of each tile's number, samples and layers. It counts the NaN on its way."""
+        side, counts, has_missing = self.tile_shape[0], np.zeros(len(self), np.int64), _has_missing(self)
+
+        def read(number: int, data: bytes) -> tuple[R, NDArray[np.void]]:
+            bands, layers = divmod(number, self.outline.grid[1]), self._layers(data)
+            rows, columns = (range(band * side, min((band + 1) * side, len(self))) for band in bands)
+            values = layers[0, : len(rows) * has_missing, : len(columns)]
+            return use(number, rows, columns, layers), undefined.in_tile(np.isnan(values), rows, columns)
+
+        numbers = _by_column(self.outline)
+        for done, (result, found) in enumerate(self.each_tile(numbers, read, progress), 1):
+            counts[found["sample"]] += found["entries"]
+            if done == len(numbers):  # a caller that knows their number never asks beyond the last tile
+                self._undefined = counts
+            yield result
 
     def _expand(self, data: bytes) -> NDArray[np.float64]:
         return np.asarray(self._layers(data)[0])
@@ -123,8 +250,8 @@ class RelationshipMatrix(TiledMatrix[np.float64]):
 
     def _write_triangles(self, paths: Sequence[Path], progress: Progress | None) -> None:
         """One column of stored tiles, transposed and side by side, gives whole rows of the lower triangle."""
-        side, numbers = self.tile_shape[0], _by_column(self.outline)
-        tiles = self.each_tile(numbers, lambda _, data: self._layers(data).mT.astype("<f4", "C"), progress)
+        side = self.tile_shape[0]
+        tiles = self._each_by_column(lambda _, __, ___, layers: layers.mT.astype("<f4", "C"), progress)
         step = max(1, _BLOCK_ENTRIES // side**2)
         every_marker = np.full((1, side), _markers(self), "<f4")
         with _Triangle(paths[0]) as entries, _Triangle(paths[1]) as markers:
@@ -137,10 +264,13 @@ class RelationshipMatrix(TiledMatrix[np.float64]):
 
     def _write_square(self, path: Path, progress: Progress | None) -> None:
         side, (down, across) = self.tile_shape[0], self.outline.grid
+        counts = list[NDArray[np.int64]]()
 
         def bands() -> Iterator[NDArray[np.float64]]:
             for band in range(down):
-                yield self[band * side : (band + 1) * side]
+                entries = self._rows(range(len(self))[band * side : (band + 1) * side])
+                counts.append(np.isnan(entries).sum(axis=1))
+                yield entries
                 if progress:
                     progress((band + 1) * across, down * across)
 
@@ -148,32 +278,26 @@ class RelationshipMatrix(TiledMatrix[np.float64]):
             file.buffer.writelines(
                 part for _, part in of_records(bands(), lambda rows: [Column(rows, digits=10)])
             )
+        self._undefined = np.concatenate(counts)
 
     def _reaching(self, cutoff: float, progress: Progress | None) -> Iterator[NDArray[np.void]]:
-        def select(number: int, data: bytes) -> tuple[int, NDArray[np.void]]:
-            bands, side = divmod(number, self.outline.grid[1]), self.tile_shape[0]
-            rows, columns = (range(band * side, min((band + 1) * side, len(self))) for band in bands)
-            values, *shared = self._layers(data)[:, : len(rows), : len(columns)]
+        def select(
+            number: int, rows: range, columns: range, layers: NDArray[np.float64]
+        ) -> tuple[int, NDArray[np.void]]:
+            values, *shared = layers[:, : len(rows), : len(columns)]
             return number, grm.select(values, shared[0] if shared else _markers(self), rows, columns, cutoff)
 
-        return _in_order(self.outline, self.each_tile(_by_column(self.outline), select, progress))
+        return _in_order(self.outline, self._each_by_column(select, progress))
 
 
-class SparseRelationshipMatrix(StoredResult):
+class SparseRelationshipMatrix(_Matrix):
     """The diagonal of a relationship matrix and its entries that reach a cutoff. No others were stored."""
 
     _entry_warnings: list[str] | None = None  # once all entries have been seen
+    _undefined: NDArray[np.int64] | None = None  # likewise, each sample's number of undefined entries
 
     def __repr__(self) -> str:
         return f"<kinmul.SparseRelationshipMatrix of job {self.outline.job}: {self.shape[0]:,} samples>"
-
-    def _repr_html_(self) -> str:
-        return facts.html(facts.of_result(self.outline, self.shape))
-
-    @property
-    def samples(self) -> list[str] | None:
-        """The sample IDs, if the cohort's files had any."""
-        return self.row_samples
 
     def describe(self) -> str:
         """Says which matrix this is, since they are easily mistaken for each other."""
@@ -185,7 +309,25 @@ class SparseRelationshipMatrix(StoredResult):
         Args:
             progress: Is called with the number of tiles read, and their total.
         """
-        return np.concatenate(list(self._bands(progress)))
+        entries = self._records(progress)
+        for text in (
+            *self._warnings_of_inputs(),
+            *self._describe_undefined(entries[entries["row"] == entries["column"]]),
+        ):
+            warnings.warn(text, stacklevel=2)
+        return entries
+
+    def undefined_entries(self) -> NDArray[np.int64]:
+        """For each sample, with how many samples it shares no called marker. It may download the matrix."""
+        if not self._records_undefined:
+            raise Refused(
+                "bad-input",
+                f"job {self.outline.job} did not record its undefined entries, since it is PC-Relate's or an "
+                "earlier version's; save it, and `kinmul verify` counts them",
+            )
+        if self._undefined is None:
+            deque(self._bands(None), maxlen=0)
+        return cast(NDArray[np.int64], self._undefined)
 
     def to_pandas(self) -> "pandas.DataFrame":
         """The same records as a DataFrame, whose rows and columns are numbers from 0. It needs pandas."""
@@ -205,32 +347,60 @@ class SparseRelationshipMatrix(StoredResult):
         """
         paths = files(Path(prefix), sparse=True, format=format, method=method_of(self))
         with _drafts(self, paths, format, self.outline.minimum) as drafts:
-            caution = _write_sparse(self, drafts, format, self.outline.minimum or 0, self._bands(progress))
+            chance = _write_sparse(self, drafts, format, self.outline.minimum or 0, self._bands(progress))
             if pcs.has_model(self):
                 pcs.write(self, drafts[-1])
-        self._entry_warnings = [caution] if caution else []
+        self._entry_warnings = self._describe_entries(chance)
         self._warn()
 
     def _warnings_of_entries(self) -> list[str]:
         if self._entry_warnings is None:
             chance = ChanceEntries(self.shape[0], _markers(self), self.outline.minimum or 0)
             deque(chance.watch(self._bands(None)), maxlen=0)
-            caution = chance.describe(self.ids[0])
-            self._entry_warnings = [caution] if caution else []
+            self._entry_warnings = self._describe_entries(chance)
         return self._entry_warnings
+
+    def _describe_entries(self, chance: ChanceEntries) -> list[str]:
+        return list(filter(None, [*self._describe_undefined(chance.diagonal), chance.describe(self.ids[0])]))
+
+    def _describe_undefined(self, diagonal: NDArray[np.void]) -> list[str]:
+        if not _has_missing(self):
+            return []
+        if self._records_undefined:
+            return undefined_notes.describe(self.undefined_entries(), self.ids[0], sparse=True)
+        return undefined_notes.describe_doubt(diagonal["markers"], _markers(self), self.ids[0])
+
+    @property
+    def _records_undefined(self) -> bool:
+        """Whether its tiles' UNDEFINED records are complete."""
+        reducer = cast(dict[str, object], self.provenance["plan"]["reducer"])
+        return "reviews_missing" in reducer or (self.outline.reducer == "grm" and not _has_missing(self))
+
+    def _records(self, progress: Progress | None = None) -> NDArray[np.void]:
+        """As `read`, without its warnings."""
+        return np.concatenate(list(self._bands(progress)))
 
     def _notes(self) -> dict[str, object]:
         return _notes(self, self.outline.minimum)
 
     def _bands(self, progress: Progress | None) -> Iterator[NDArray[np.void]]:
+        """The records in order. It counts the undefined entries on its way."""
+        counts = np.zeros(self.shape[0], np.int64)
+
+        def entries_of(lists: list[NDArray[np.void]]) -> NDArray[np.void]:
+            for found in lists[1:]:
+                np.add.at(counts, found["sample"], found["entries"])
+            return lists[0]
+
+        kinds = [grm.RELATIONSHIP, *[undefined.UNDEFINED] * self._records_undefined]
         if self._is_small:
-            parts = self._each_part(grm.RELATIONSHIP, progress=progress)
-            return iter([records.in_order(np.concatenate([some for [some] in parts]))])
-
-        def expand(number: int, data: bytes) -> tuple[int, NDArray[np.void]]:
-            return number, storage.expand_records(data, grm.RELATIONSHIP)
-
-        return _in_order(self.outline, self.each_tile(_by_column(self.outline), expand, progress))
+            parts = self._each_part(*kinds, progress=progress)
+            yield records.in_order(np.concatenate(list(map(entries_of, parts))))
+        else:
+            numbers = _by_column(self.outline)
+            tiles = self.each_tile(numbers, lambda _, data: storage.expand_lists(data, *kinds), progress)
+            yield from _in_order(self.outline, zip(numbers, map(entries_of, tiles), strict=True))
+        self._undefined = counts
 
 
 def open_matrix(
@@ -271,8 +441,16 @@ def _markers(result: StoredResult) -> int:
     return rounding.get("markers") or result.outline.markers
 
 
+def _has_missing(result: StoredResult) -> bool:
+    return bool(cast(dict[str, Any], result.provenance["plan"])["a"]["missing"])
+
+
 def statement(result: StoredResult) -> str:
     """Says which matrix this is, since they are easily mistaken for each other."""
+    return " ".join([_name_method(result), *[INDEFINITE] * _has_missing(result)])
+
+
+def _name_method(result: StoredResult) -> str:
     method, left_out = method_of(result), result.outline.markers - _markers(result)
     over = (
         f"over {_markers(result):,} markers, with the allele frequencies of its own "
@@ -424,15 +602,15 @@ def _write_sparse(
     format: Format,
     cutoff: float,
     bands: Iterable[NDArray[np.void]],
-) -> str:
-    """Returns what the user should know of the entries, if anything."""
+) -> ChanceEntries:
+    """Writes the entries, and returns what it has seen of them."""
     chance = ChanceEntries(result.shape[0], _markers(result), cutoff)
     if format == "saige":
         saige.write(paths, result.identities()[0]["IID1"], chance.watch(bands))
     else:
         with paths[0].open("wb") as file:
             file.writelines(sparse_text(chance.watch(bands)))
-    return chance.describe(result.ids[0])
+    return chance
 
 
 def sparse_text(bands: Iterable[NDArray[np.void]]) -> Iterator[bytes]:

@@ -1,6 +1,7 @@
 """Compares every entry of a saved relationship matrix with what the researcher's own files give."""
 
 import json
+import threading
 import zlib
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -11,6 +12,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from kinmul.client import undefined_notes
 from kinmul.client.export.grm_notes import method_in
 from kinmul.client.transport.transfer import Progress, in_parallel
 from kinmul.client.verify import ancestry, model_choices, recheck_grm
@@ -90,6 +92,8 @@ def compare(
     bands = [range(top, min(top + SIDE, len(chosen))) for top in range(0, len(chosen), SIDE)]
     blocks, failures = [(rows, each) for at, rows in enumerate(bands) for each in bands[: at + 1]], []
 
+    genotypes = only(source, chosen)
+
     def require(problem: str) -> None:
         if problem:
             raise Corrupt(
@@ -97,9 +101,28 @@ def compare(
                 "fetch or compute it again"
             )
 
+    without_markers = np.zeros(len(chosen), np.int64)  # each sample's number of undefined entries
+    counting = threading.Lock()
+
+    def count_undefined(entries: Floats, block: tuple[range, range]) -> None:
+        is_nan, (rows, columns) = np.isnan(entries), block
+        with counting:
+            without_markers[rows] += is_nan.sum(axis=1)
+            if rows != columns:
+                without_markers[columns] += is_nan.sum(axis=0)
+
+    def describe_undefined() -> list[str]:
+        found = undefined_notes.describe(
+            without_markers, genotypes.labels, sparse=path.suffix in (".sp", ".mtx")
+        )
+        return (
+            ["This counts only the samples that were checked.", *found] if found and sample.taken else found
+        )
+
     def check_adjusted(model: ancestry.Model, block: tuple[range, range]) -> float:
         (kinships, bounds), saved = model.kinships(*block), read(*block)
         require(_problem(saved, 2 * kinships, kinships, [chosen[span] for span in block], cutoff, 2 * bounds))
+        count_undefined(kinships, block)
         return float(np.nan_to_num(np.abs(saved.entries - 2 * kinships))[saved.listed].max(initial=0))
 
     if notes and method_in(notes) == "pc-relate":
@@ -109,17 +132,18 @@ def compare(
         model.restrict(chosen)
         worst = max(in_parallel(partial(check_adjusted, model), blocks, progress))
         trusted = model_choices.compare(used, source, notes["provenance"], sampled=bool(sample.taken))
-        return ancestry.rounded_up(worst), (*trusted, model.caveat())
+        return ancestry.rounded_up(worst), (*trusted, model.caveat(), *describe_undefined())
     parts = in_parallel(
         lambda span: recheck_grm.totals(source.packed(*span), source.markers), list(source.spans())
     )
     totals = sum(parts, start=np.zeros((2, source.markers), np.int64))
-    genotypes = only(source, chosen)
 
     def check(scaling: Floats, block: tuple[range, range]) -> None:
         rows, columns = (genotypes.packed(span.start, span.stop) for span in block)
         numbers = [chosen[span] for span in block]
-        require(_problem(read(*block), *recheck_grm.relationships(rows, columns, scaling), numbers, cutoff))
+        entries, markers = recheck_grm.relationships(rows, columns, scaling)
+        require(_problem(read(*block), entries, markers, numbers, cutoff))
+        count_undefined(entries, block)
 
     for method in [method_in(notes)] if notes else ["gcta", "plink2"]:
         scaling = recheck_grm.standardisation(totals, method, haploid=is_haploid(source.steps))
@@ -127,8 +151,9 @@ def compare(
             list(in_parallel(partial(check, scaling), blocks, progress))
         except Corrupt as failure:
             failures.append(failure)
+            without_markers[:] = 0
         else:
-            return TOLERANCE, ()
+            return TOLERANCE, tuple(describe_undefined())
     raise failures[0]
 
 

@@ -1,0 +1,131 @@
+"""What missing calls do to a matrix or to components is said by the command, by Python and by `verify`."""
+
+import json
+import warnings
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import pytest
+import xarray
+
+import kinmul
+from kinmul.analyses.steps import pca
+from tests.cli.test_grm import client, run  # noqa: F401 (fixtures)
+from tests.genotypes.writers import study, write
+from tests.steps import local
+
+pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
+PAIRWISE = {"missing": "pairwise"}
+
+
+def two_panels(samples=60):
+    """The first two samples share no marker with the last three, and s5 has no call."""
+    data = study(samples, 300)
+    data.calls[:2, 150:] = data.calls[-3:, :150] = data.calls[5] = 3
+    return data
+
+
+def said_by(call):
+    with warnings.catch_warnings(record=True) as caught:
+        warnings.simplefilter("always")
+        call()
+    return " ".join(str(each.message) for each in caught)
+
+
+def words(done):
+    return " ".join((done.stdout + done.stderr).split())
+
+
+def assert_names_the_undefined(said, samples=60):
+    assert f"have no relationship: {samples - 1 + 6:,}." in said and "(1): fs5 s5." in said
+    assert f"(5): fs0 s0, fs1 s1, fs{samples - 3} s{samples - 3}," in said
+
+
+@pytest.mark.parametrize(
+    ("options", "ending"),
+    [("", "bin"), ("--format gemma", "txt"), ("--sparse 0.3", "sp"), ("--sparse 0.3 --format saige", "mtx")],
+)
+def test_the_command_and_verify_name_undefined_entries_in_every_format(run, options, ending):  # noqa: F811
+    write(two_panels(), Path("a.bed"))
+    said = words(run(f"grm a.bed --missing pairwise -o a {options}"))
+    assert_names_the_undefined(said)
+    assert "semi-definite" in said and "semi-definite" in json.loads(Path("a.grm.json").read_text())["matrix"]
+    assert_names_the_undefined(" ".join(kinmul.verify(f"a.grm.{ending}", "a.bed", **PAIRWISE).caveats))
+
+
+def test_every_read_in_python_names_undefined_entries_across_tiles(client, tmp_path):  # noqa: F811
+    cohort = client.upload(write((data := two_panels(4300)), tmp_path / "a.bed"), **PAIRWISE)
+    expected = ((data.calls < 3).astype("f4") @ (data.calls < 3).T == 0).sum(axis=0)
+    whole, sparse = (kinmul.grm(cohort, client=client, sparse=each, **PAIRWISE) for each in (None, 0.3))
+    assert whole.outline.grid[0] > 1
+    for first, reads in (whole, ["to_numpy", "to_pandas"]), (sparse, ["read", "to_pandas"]):
+        opened = client.job(first.outline.job).result
+        for read in reads:
+            assert_names_the_undefined(said_by(getattr(opened(), read)), 4300)
+        assert np.array_equal(opened().undefined_entries(), expected)
+        assert_names_the_undefined(said_by(lambda: opened().save(tmp_path / "a")), 4300)  # noqa: B023
+    assert_names_the_undefined(said_by(lambda: whole.save(tmp_path / "b", sparse=0.3)), 4300)
+    assert "NaN (2)" in said_by(lambda: whole[:2, -1]) and "NaN (1)" in said_by(lambda: whole[5, 5])
+    assert said_by(lambda: whole[6:9, 6:9]) == ""
+
+
+def test_only_a_matrix_with_missing_calls_may_be_indefinite(client):  # noqa: F811
+    complete, lacking = (study(30, 200, missing=share).calls for share in (0, 0.01))
+    matrix = kinmul.grm(complete, client=client)
+    assert said_by(matrix.to_numpy) == "" and "definite" not in matrix.describe()
+    matrix = kinmul.grm(np.where(lacking == 3, np.nan, lacking), client=client, **PAIRWISE)
+    assert "semi-definite" in said_by(matrix.to_numpy) and matrix.warnings() == []
+
+
+def test_a_smaller_chip_is_named_under_vanradens_formula_alone(run, client):  # noqa: F811
+    data = study(80, 4000)
+    data.calls[70:, np.abs(data.calls.mean(axis=0) - 1) > 0.3] = 3
+    write(data, Path("a.bed"))
+    said = words(run("grm a.bed --missing pairwise --method vanraden -o a"))
+    assert "Note: " in said and "on another scale (10): fs7" in said and "by a factor of 1.2" in said
+    diagonal = kinmul.grm("a.bed", client=client, method="vanraden", **PAIRWISE).to_numpy().diagonal()
+    assert 1.15 < diagonal[70:].mean() / diagonal[:70].mean() < 1.3
+    assert kinmul.grm("a.bed", client=client, **PAIRWISE).warnings() == []
+
+
+def test_a_cohort_that_grew_by_another_panel_has_no_components(client, tmp_path):  # noqa: F811
+    data = two_panels()
+    first = client.upload(write(data.take(slice(57)), tmp_path / "a.bed"), **PAIRWISE)
+    kinmul.pca(first, 2, client, **PAIRWISE)
+    grown = client.append(first, write(data.take(slice(57, None)), tmp_path / "b.bed"), **PAIRWISE)
+    with pytest.raises(kinmul.JobFailed, match=r"sample 1 .* shares no called marker with sample 58"):
+        kinmul.pca(grown, 2, client, **PAIRWISE)
+    kinmul.pca(grown, 2, client, train=np.arange(60) < 57, **PAIRWISE).save(tmp_path / "c")
+    kinmul.verify(tmp_path / "c.eigenvec", tmp_path / "a.bed", batches=[tmp_path / "b.bed"], **PAIRWISE)
+
+
+@pytest.mark.parametrize(
+    ("trains", "fault"),
+    [(np.arange(60) < 60, "s0 and s57 share no called marker"), (np.arange(60) < 2, "s2 has 150 of its 300")],
+)
+def test_verify_fails_the_undefined_components_of_an_earlier_version(client, tmp_path, trains, fault):  # noqa: F811
+    bed = write(data := two_panels(), tmp_path / "a.bed")
+    earlier = msgspec.structs.replace(pca.Pca.of(1, trains, 100), version=pca.FITTING_LOADINGS)
+    answer = local.run(earlier, data.calls)
+    result = kinmul.pca(bed, 1, client, train=np.arange(60) > 5, **PAIRWISE)
+    result._answer = answer
+    result.provenance["plan"]["reducer"] = json.loads(msgspec.json.encode(earlier))
+    result.save(tmp_path / "a")
+    with pytest.raises(kinmul.Corrupt, match=fault):
+        kinmul.verify(tmp_path / "a.eigenvec", bed, **PAIRWISE)
+
+
+def test_frames_tell_apart_samples_that_are_numbered_within_families(client, tmp_path):  # noqa: F811
+    bed = write(study(6, 200), tmp_path / "a.bed")
+    matrix = kinmul.grm(bed, client=client)
+    assert matrix.to_pandas().loc["s1", "s4"] == matrix[1, 4]
+    assert matrix.to_pandas(families=True).loc[("fs1", "s1"), ("fs4", "s4")] == matrix[1, 4]
+    bed.with_suffix(".fam").write_text("".join(f"f{at // 3} {at % 3 + 1} 0 0 0 -9\n" for at in range(6)))
+    matrix, families = kinmul.grm(bed, client=client), ["f0"] * 3 + ["f1"] * 3
+    assert matrix.to_pandas().loc[("f0", "2"), ("f1", "2")] == matrix[1, 4] and matrix.families == families
+    (table := kinmul.multiply(bed, client=client)).save(tmp_path / "a.zarr")
+    for view in table.to_xarray(), xarray.open_zarr(tmp_path / "a.zarr", zarr_format=2)["c"]:
+        assert view["row_fid"].values.tolist() == view["column_fid"].values.tolist() == families
+    assert list(kinmul.pca(bed, 1, client).to_pandas()["FID"]) == families
+    assert set(kinmul.kinship(bed, client=client).to_pandas()["FID2"]) == {"f0", "f1"}
