@@ -7,6 +7,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
+| N1926 | [`project` places samples too near to zero if the training set lacked their markers](N1926-project-counts-markers-without-a-loading.md) | simulation |
 | N1603 | [`--align` refuses PLINK 1's file of a typed family if all its markers are very common](N1603-plink-1s-family-at-very-common-markers.md) | a testing model |
 | N1621 | [PC-Relate can distort the kinships of a few better typed people if a cohort's arrays share under 1,600 common markers](N1621-arrays-that-share-few-markers.md) | simulation |
 | N1607 | [Part of a joint file still passes `--align` beside a single inbred line, so NSNP is too low and kinship is off](N1607-part-of-a-joint-file-beside-one-line.md) | simulation |
@@ -621,3 +622,9 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1821 | [The web page's Delete also removes a version that was appended after the question](N1821-the-page-deletes-a-version-that-it-never-showed.md) | a reviewing model |
 | N1822 | [The web page lacks warnings that the command gives, and some of its labels mislead](N1822-the-page-says-less-than-the-command.md) | a testing model |
 | N1823 | [The web page hides some pairs, offers other files than `fetch`, and drops the focus](N1823-small-faults-of-the-page.md) | a testing model |
+| N1920 | [A PCA splits one population whose panels share no marker](N1920-pca-splits-panels-that-share-no-marker.md) | a testing model |
+| N1921 | [A matrix has undefined entries, and nothing says so](N1921-undefined-entries-without-a-note.md) | a testing model |
+| N1922 | [VanRaden's matrix inflates the entries of a smaller chip, without a note](N1922-vanraden-inflates-a-smaller-chip.md) | a testing model |
+| N1923 | [A matrix with missing calls is indefinite, and nothing says so](N1923-an-indefinite-matrix-without-a-note.md) | a testing model |
+| N1924 | [A matrix's frame and a table's xarray view drop the FIDs](N1924-a-frame-drops-the-fids.md) | a testing model |
+| N1925 | [`pca --train` places samples too near to zero if the training set lacks their markers](N1925-a-projection-shrinks-if-the-training-set-lacks-markers.md) | simulation |
