@@ -27,7 +27,7 @@ def look_up(panel: kinmul.Cohort, bank: biobank.Biobank, count: int, asked: argp
     kept = np.flatnonzero(np.random.default_rng().random(bank.markers) >= asked.lacking)
     source = bank.source(first, first + count).take(kept.tolist())
     before, laps = sum(each.info.size_bytes for each in client.cohorts()), Laps()
-    how = Reading(missing="pairwise", align=True), Computing(), Monitor()
+    how = Reading(missing="pairwise", align=True, absent="missing"), Computing(), Monitor()
     request = request_kinship(client, panel, source, *how, minimum=bank.minimum, all_chromosomes=False)
     with contextlib.ExitStack() as made:
         made.callback(request.uploaded[0].delete)

@@ -54,7 +54,9 @@ def test_a_lookup_counts_the_markers_that_were_compared_and_not_its_panels(ann: 
     people, client = study(4200, 33_001), ann.cluster.connect(ann.token)
     few = replace(study(5, 9000, seed=1), markers=people.markers[:9000])
     panel = client.upload(write(people, tmp_path / "panel.bed"))
-    pairs = kinmul.kinship(panel, write(few, tmp_path / "few.bed"), min=0.1, align=True, client=client)
+    pairs = kinmul.kinship(
+        panel, write(few, tmp_path / "few.bed"), min=0.1, align=True, absent="missing", client=client
+    )
     job, summary = client.job(pairs.outline.job), summary_of(ann, pairs)
     assert job.info.markers == 33_001 and "by position" not in " ".join(summary["warnings"])
     assert "over 9,000 markers" in summary["description"] and "over 9,000 markers" in job._facts()["kinship"]

@@ -181,10 +181,11 @@ class Shell:
         calls = truth.genotypes((1, 4, 1001, False, None))
         self.refuses(22, "a duplicate ID", write_bed(self.path(), calls, "abca"))
         self.refuses(22, "a duplicate marker", write_bed(self.path(), calls, "abcd", order=[0, 1, 2, 1]))
-        halves = (
+        halves = [
             write_bed(self.path(), calls, "abcd", order=order) for order in (range(500), range(450, 1001))
-        )
-        self.refuses(22, "losing most markers", *halves, "--align")
+        ]
+        self.refuses(22, "markers that are not listed, without --absent", *halves, "--align")
+        self.refuses(22, "losing most markers", *halves, "--align", "--absent", "missing")
         self.record.trial(42, "a wrong command line exits 2", self.command("multiply", "--nonsense") == 2)
 
     def fam_with_a_heading(self):

@@ -15,7 +15,7 @@ from tests.genotypes.writers import study, write
 
 MARKERS, SHARED = 33_001, 9000
 COLUMNS = np.random.default_rng(0).permutation(MARKERS)[:SHARED]
-PAIRWISE = {"align": True, "missing": "pairwise"}
+PAIRWISE = {"align": True, "absent": "missing", "missing": "pairwise"}
 
 
 @cache
@@ -109,7 +109,7 @@ def test_missing_calls_are_still_refused_and_markers_left_out_are_not_taken_for_
     with pytest.raises(
         kinmul.Refused, match=f"has {(people().calls[:, complete] == 3).sum():,} missing calls"
     ):
-        kinmul.kinship(panel, path, align=True, client=client)
+        kinmul.kinship(panel, path, align=True, absent="missing", client=client)
     with warnings.catch_warnings(action="error"):
         assert len(kinmul.kinship(panel, path, min=0.0442, client=client, **PAIRWISE).to_pandas()) >= 2
 

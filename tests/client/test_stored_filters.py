@@ -1,5 +1,6 @@
 """Stored cohorts are as good as files: the same filters give the same cohorts, and the same refusals."""
 
+import json
 from dataclasses import replace
 from pathlib import Path
 
@@ -134,7 +135,7 @@ def test_tallies_over_http(user, files, cluster):
 def test_every_mix_of_files_and_a_colleagues_cohorts_aligns_alike_and_records_each_step(user, files):
     ann, bob = user("ann"), user("bob")
     shared = [bob.cohort(ann.upload(path, shared=True, missing="pairwise").id) for path in files[:2]]
-    options = {"align": True, "geno": 0, "maf": 0.3, "client": bob}
+    options = {"align": True, "absent": "missing", "geno": 0, "maf": 0.3, "client": bob}
     tables = [kinmul.multiply(a, b, **options) for a in (files[0], shared[0]) for b in (files[1], shared[1])]
 
     turned = B.calls.copy()
@@ -147,10 +148,10 @@ def test_every_mix_of_files_and_a_colleagues_cohorts_aligns_alike_and_records_ea
     assert len({tuple(side["digest"] for side in inputs(table)) for table in tables}) == 1
 
     steps = inputs(tables[-1])[1]["steps"]
-    assert [step["step"] for step in steps] == ["read", "stored", "align", "geno", "maf"]
-    assert shared[1].info.digest in steps[1]["value"] and shared[0].id in steps[2]["value"]
-    assert steps[2]["counts"] == {"matched": 12_000, "swapped": 2400}
-    assert (steps[4]["value"], steps[4]["markers"]) == (0.3, kept.sum())
+    assert [step["step"] for step in steps] == ["read", "stored", "absent", "align", "pooled", "geno", "maf"]
+    assert shared[1].info.digest in steps[1]["value"] and shared[0].id in steps[3]["value"]
+    assert steps[3]["counts"] == {"matched": 12_000, "swapped": 2400}
+    assert (steps[6]["value"], steps[6]["markers"]) == (0.3, kept.sum())
     assert "a minor allele frequency below 0.3" in tables[-1].provenance["methods"]
 
 
@@ -159,15 +160,62 @@ def test_variant_sites_give_the_pairs_of_all_sites_whichever_side_is_stored(user
     whole, panel = write(people.take([4]), tmp_path / "all.vcf"), write(people, tmp_path / "panel.bed")
     sparse, out = write(variant_sites(people.take([4])), tmp_path / "some.vcf"), tmp_path / "out.kin0"
     expected = kinmul.kinship(whole, panel, maf=0.2, client=client).to_pandas()
-    with pytest.raises(kinmul.Refused, match="--absent ref"):
-        client.upload(sparse)
-    for a in (sparse, client.upload(sparse, absent="ref")):
+    with pytest.raises(kinmul.Refused, match="--absent ref,missing"):
+        kinmul.kinship(client.upload(sparse), panel, align=True, client=client)
+    for a, absent in (sparse, "ref,missing"), (client.upload(sparse, absent="ref"), None):
         for b in (panel, client.upload(panel)):
-            pairs = kinmul.kinship(a, b, align=True, maf=0.2, absent="ref", client=client)
+            pairs = kinmul.kinship(a, b, align=True, maf=0.2, absent=absent, client=client)
             assert pairs.to_pandas().equals(expected)
     assert "taken as homozygous reference" in pairs.provenance["methods"]
-    run(client.env, "kinship", sparse, panel, "--align", "--absent", "ref", "-o", out)
-    run(client.env, "verify", out, sparse, panel, "--align", "--absent", "ref")
+    run(client.env, "kinship", sparse, panel, "--align", "--absent", "ref,missing", "-o", out)
+    for words in [], ["--absent", "ref"], ["--absent", "ref,missing"]:
+        run(client.env, "verify", out, sparse, panel, "--align", *words)
+    with pytest.raises(kinmul.Refused, match="not made from"):
+        kinmul.verify(out, sparse, panel, align=True, absent="missing,missing")
+
+
+def as_an_earlier_version_recorded(path):
+    """It recorded no declaration, and it called the step that filled sites or calls `absent`."""
+    notes = json.loads(path.read_text())
+    for side in notes["provenance"]["inputs"]:
+        side["steps"] = [
+            step | {"step": "absent", "value": "ref"} if step["step"].startswith("absent") else step
+            for step in side["steps"]
+            if step["step"] != "absent" or step["counts"]
+        ]
+    path.write_text(json.dumps(notes))
+
+
+@pytest.mark.parametrize("words", ["merged,ref", "missing,ref", "missing,missing"])
+def test_verify_finds_the_words_of_a_stored_cohort_and_of_an_earlier_version(user, tmp_path, words):
+    client, people, out = user("ann"), study(5, 2001, seed=3), tmp_path / "out.npy"
+    joint = variant_sites(people.take(slice(4)))
+    joint.calls[joint.calls == 0] = 3
+    files = (
+        write(joint, tmp_path / "merged.vcf"),
+        write(variant_sites(people.take([4])), tmp_path / "her.vcf"),
+    )
+    stored = client.upload(files[0], absent="merged")
+    kinmul.multiply(stored, files[1], align=True, absent=words, client=client).save(out)
+    for absent in None, words:
+        assert kinmul.verify(out, *files, align=True, absent=absent).caveats == ()
+    as_an_earlier_version_recorded(out.with_suffix(".npy.json"))
+    [caveat] = kinmul.verify(out, *files, align=True).caveats
+    assert "Nobody declared" in caveat
+
+
+@pytest.mark.filterwarnings("ignore:The new samples")
+def test_verify_finds_the_word_of_each_batch(user, tmp_path):
+    client, people, out = user("ann"), study(30, 2001, seed=3), tmp_path / "out.npy"
+    first = write(people.take(slice(20)), tmp_path / "panel.bed")
+    chip = write(people.take(slice(20, 29), slice(1500)), tmp_path / "chip.bed")
+    her, options = write(variant_sites(people.take([29])), tmp_path / "her.vcf"), {"missing": "pairwise"}
+    grown = client.append(client.upload(first), chip, align=True, absent="missing", **options)
+    grown = client.append(grown, her, align=True, absent="ref", **options)
+    kinmul.multiply(grown, client=client, **options).save(out)
+    people.calls[20:29, 1500:] = 0
+    assert np.array_equal(np.load(out), people.calls.astype(int) @ people.calls.T)
+    assert kinmul.verify(out, first, batches=[chip, her], align=True, **options).caveats == ()
 
 
 def test_a_merged_file_that_was_stored_unasked_is_refused(user, tmp_path, monkeypatch):
@@ -175,7 +223,7 @@ def test_a_merged_file_that_was_stored_unasked_is_refused(user, tmp_path, monkey
     people.calls[people.calls == 0] = 3
     monkeypatch.setattr("kinmul.data.cohorts.absent.settle_calls", lambda source, _: source)
     stored = client.upload(write(people, tmp_path / "merged.vcf"), missing="pairwise")
-    with pytest.raises(kinmul.Refused, match="again with --absent ref"):
+    with pytest.raises(kinmul.Refused, match="again with --absent merged"):
         kinmul.kinship(stored, missing="pairwise", client=client)
 
 

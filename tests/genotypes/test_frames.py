@@ -53,7 +53,7 @@ def test_other_columns_are_refused_unless_aligned():
     other = FRAME.rename(columns={"rs3": "rs99"}).iloc[:, ::-1]
     with pytest.raises(Refused, match="--align"):
         open_inputs(FRAME, other)
-    for side in open_inputs(FRAME, other, align=True):
+    for side in open_inputs(FRAME, other, align=True, absent="missing"):
         assert np.array_equal(codes(side), np.delete(DATA.calls, 3, axis=1))
 
 

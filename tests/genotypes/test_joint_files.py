@@ -1,4 +1,4 @@
-"""Which markers are compared does not depend on the genotypes in a jointly called file, or in PLINK 1's."""
+"""Which markers are compared does not depend on a few people's genotypes, or on how variants are spelt."""
 
 from dataclasses import replace
 
@@ -7,12 +7,7 @@ import pandas as pd
 import pytest
 
 from kinmul import Refused
-from kinmul.analyses.steps.standardised import folded
-from kinmul.client.export.eigenvec import Loadings
-from kinmul.data.cohorts.reading import Reading
-from kinmul.data.cohorts.sources import open_source
 from tests.genotypes.opening import open_inputs
-from tests.genotypes.storing import Stored
 from tests.genotypes.writers import as_plink_1, codes, study, variant_sites, write
 
 SITES = 6000
@@ -35,64 +30,6 @@ def assert_whole(source, data):
     assert np.array_equal(codes(source), data.calls[:, columns])
 
 
-@pytest.mark.parametrize(
-    ("count", "founders"), [(15, 2), (21, None), (100, None), (24, 2), (60, 12), (600, 4)]
-)
-@pytest.mark.parametrize("others", [1, 50])
-def test_a_joint_file_of_few_founders_is_refused_or_filled_and_a_typed_one_is_not(
-    tmp_path, count, founders, others
-):
-    data, panel = people(count, founders), write(people(others, seed=2), tmp_path / "panel.bed")
-    joint = write(variant_sites(data), tmp_path / "joint.vcf")
-    with pytest.raises(Refused, match="only variant sites"):
-        open_inputs(joint, panel, align=True)
-    assert_whole(open_inputs(joint, panel, align=True, absent="ref")[0], data)
-    typed = write(data.take(columns=slice(4000)), tmp_path / "typed.vcf")
-    for absent in None, "ref":
-        assert open_inputs(typed, panel, align=True, absent=absent)[0].markers == 4000
-
-
-def with_rejected_candidates(folder, count, founders, others):
-    """The truth, its joint file, and another cohort. A caller suspects a variant at every fifth site."""
-    data, panel = people(count, founders), people(others, seed=2)
-    data.calls[:, ::5], panel.calls[:, ::5] = 0, 0
-    listed = data.take(columns=data.calls.any(axis=0) | (np.arange(SITES) % 5 == 0))
-    return data, write(listed, folder / "joint.vcf"), write(panel, folder / "panel.bed")
-
-
-def test_a_joint_file_passes_if_it_lacks_too_little_to_matter(tmp_path):
-    panel = people(50, seed=2)
-    large = write(variant_sites(people(300)), tmp_path / "large.vcf")
-    assert open_inputs(large, write(panel, tmp_path / "genomes.bed"), align=True)[0].markers < SITES
-    families, array = variant_sites(people(150, 30)), panel.take(columns=FREQUENCIES > 0.04)
-    paths = write(families, tmp_path / "families.vcf"), write(array, tmp_path / "array.bed")
-    assert open_inputs(*paths, align=True)[0].markers < len(array.markers)
-
-
-@pytest.mark.parametrize("mothers_call", [0, 1], ids=["backcross", "F2"])
-def test_a_cross_that_was_typed_at_its_own_markers_passes(tmp_path, mothers_call):
-    halves = np.random.default_rng(3).binomial(1, [[[mothers_call / 2]], [[0.5]]], (2, 60, SITES))
-    cross = replace(people(60), calls=halves.sum(axis=0))
-    fewer = write(cross.take(slice(30), slice(4000)), tmp_path / "fewer.vcf")
-    assert open_inputs(fewer, write(cross, tmp_path / "all.vcf"), align=True)[0].markers == 4000
-
-
-def test_a_large_familys_sites_serve_a_projection_but_no_other_people(tmp_path):
-    family, others = variant_sites(people(30, 2)), people(50, seed=2)
-    source, panel = open_source(write(family, tmp_path / "joint.vcf")), write(others, tmp_path / "panel.bed")
-    frame = pd.DataFrame(others.calls, columns=[marker.name for marker in others.markers])
-    for stored in Stored(source), Stored(replace(source, steps=source.steps[:1])):  # as earlier versions did
-        with pytest.raises(Refused, match="only variant sites"):
-            open_inputs(stored, panel, align=True)
-        with pytest.raises(Refused, match="variant sites of its first few samples"):
-            stored.append(open_source(panel), align=True)
-    with pytest.raises(Refused, match="only variant sites"):
-        open_inputs(source, frame, align=True)
-    numbers = np.column_stack([folded(family.calls.mean(axis=0) / 2), np.ones(source.markers, "f4")])
-    loadings = Loadings("family", numbers, family.markers, source.steps)
-    assert loadings.match(open_source(panel), Reading(align=True))[1].markers == source.markers
-
-
 @pytest.mark.parametrize("count", [1, 3])
 @pytest.mark.parametrize("from_ped", [True, False])
 def test_plink_1s_indels_of_a_few_people_go_whatever_their_calls(tmp_path, count, from_ped):
@@ -106,16 +43,10 @@ def test_plink_1s_indels_of_a_few_people_go_whatever_their_calls(tmp_path, count
     assert_whole(open_inputs(panel, write(few, tmp_path / "few.vcf"), align=True)[1], few)
 
 
-def test_variant_sites_show_although_plink_1_counts_the_rarer_allele(tmp_path):
-    path = write(as_plink_1(variant_sites(people(1)), from_ped=False)[0], tmp_path / "one.bed")
-    with pytest.raises(Refused, match="only variant sites"):
-        open_inputs(path, write(people(50, seed=2), tmp_path / "panel.vcf"), align=True)
-
-
 def test_two_people_from_plink_1_may_have_been_typed_on_different_arrays(tmp_path):
     one, other = (as_plink_1(people(1, seed=seed))[0] for seed in (1, 2))
     paths = write(one.take(columns=slice(5000)), tmp_path / "one.bed"), write(other, tmp_path / "other.bed")
-    a, b = (codes(each).astype(int) for each in open_inputs(*paths, align=True))
+    a, b = (codes(each).astype(int) for each in open_inputs(*paths, align=True, absent="missing"))
     assert ((a - b) ** 2).sum() == (
         (people(1).calls.astype(int) - people(1, seed=2).calls)[0, :5000] ** 2
     ).sum()
@@ -129,5 +60,50 @@ def test_a_panels_split_sites_go_whatever_the_calls_of_a_person_from_plink_1(tmp
         data, calls=np.pad(data.calls, ((0, 0), (0, len(seconds)))), markers=data.markers + seconds
     )
     her = write(as_plink_1(data.take([0]))[0], tmp_path / "her.bed")
-    found = open_inputs(write(panel, tmp_path / "panel.bed"), her, align=True)[1]
+    found = open_inputs(write(panel, tmp_path / "panel.bed"), her, align=True, absent="missing")[1]
     assert np.array_equal(codes(found), np.delete(data.calls[:1], slice(None, None, 5), axis=1))
+
+
+def frame_of(data, levels=5):
+    names = ["SNP", "CHR", "POS", "COUNTED", "ALT"][:levels]
+    columns = pd.MultiIndex.from_tuples([marker[:levels] for marker in data.markers], names=names)
+    return pd.DataFrame(data.calls, data.samples, columns)
+
+
+@pytest.mark.parametrize("count", [1, 3])
+@pytest.mark.parametrize("from_ped", [True, False])
+def test_a_frame_from_plink_1_does_not_lose_just_its_homozygous_variants(tmp_path, count, from_ped):
+    few, panel = as_plink_1(people(count), from_ped=from_ped)[0], people(50, seed=2)
+    files = write(few, tmp_path / "few.bed"), write(panel, tmp_path / "panel.vcf")
+    for inputs in (frame_of(few), files[1]), (files[0], frame_of(panel)), (frame_of(few), frame_of(panel)):
+        with pytest.raises(Refused, match="count different alleles"):
+            open_inputs(*inputs, align=True, absent="missing")
+
+
+def _joined(first, second):
+    return first._replace(counted=first.counted + second.counted, other=first.other + second.other)
+
+
+def _untrimmed(first, _):
+    return first._replace(counted=first.counted + "T", other=first.other + "T")
+
+
+def _beside_a_deletion(first, _):
+    return first._replace(counted=first.counted + "N", other=first.other + "NN")
+
+
+@pytest.mark.parametrize("spelling", [_joined, _untrimmed, _beside_a_deletion])
+def test_a_variant_in_another_spelling_does_not_become_reference(tmp_path, spelling):
+    def with_respelt(columns):
+        markers = [
+            spelling(m, her.markers[at + 1]) if at in columns else m for at, m in enumerate(her.markers)
+        ]
+        path = write(variant_sites(replace(her, markers=markers)), tmp_path / "her.vcf")
+        return open_inputs(panel, path, align=True, absent="missing,ref")[1]
+
+    her, panel = people(1), write(people(50, seed=2), tmp_path / "panel.vcf")
+    carried = np.flatnonzero((her.calls[0, :-1] > 0) & (her.calls[0, 1:] == 0)).tolist()
+    with pytest.raises(Refused, match=r"spells (50|100) variants"):
+        with_respelt(carried[:50])
+    lost = [carried[0], *[carried[0] + 1] * (spelling is _joined)]
+    assert np.array_equal(codes(with_respelt(carried[:1])), np.delete(her.calls, lost, axis=1))

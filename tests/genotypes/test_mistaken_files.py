@@ -48,23 +48,28 @@ def imputed(path, whole, data=DATA):
 
 def test_aligning_may_lose_half_of_the_markers_and_no_more(folder):
     a = write(DATA, folder / "a.bed")
-    assert open_inputs(a, write(moved(DATA, 50), folder / "b.bed"), align=True)[0].markers == 50
+    assert (
+        open_inputs(a, write(moved(DATA, 50), folder / "b.bed"), align=True, absent="missing")[0].markers
+        == 50
+    )
     b = write(moved(DATA, 49), folder / "b.bed")
     for sides in ((a, b), (b, a)):
         with pytest.raises(Refused, match=r"only 49 of 100 markers.*genome build.*--allow-marker-loss"):
+            open_inputs(*sides, align=True, absent="missing")
+        with pytest.raises(Refused, match=r"Only 49 of 100 markers match.*genome build"):
             open_inputs(*sides, align=True)
-    assert open_inputs(a, b, align=True, allow_marker_loss=True)[0].markers == 49
+    assert open_inputs(a, b, align=True, absent="missing", allow_marker_loss=True)[0].markers == 49
 
 
 def test_a_small_panel_aligns_to_a_large_one(folder):
     small = write(DATA.take(columns=slice(10)), folder / "b.bed")
-    assert open_inputs(write(DATA, folder / "a.bed"), small, align=True)[0].markers == 10
+    assert open_inputs(write(DATA, folder / "a.bed"), small, align=True, absent="missing")[0].markers == 10
 
 
 def test_two_losses_of_under_half_are_added_up(folder):
     a, b = imputed(folder / "a.vcf", 60), write(moved(DATA, 40), folder / "b.bed")
     with pytest.raises(Refused, match="only 40 of 100 markers"):
-        open_inputs(a, b, align=True, drop_unusable=True)
+        open_inputs(a, b, align=True, absent="missing", drop_unusable=True)
 
 
 @pytest.mark.parametrize("suffix", [".vcf", ".pgen", ".vcz"])

@@ -65,7 +65,9 @@ def test_a_negative_position_excludes_a_marker_of_vcf_zarr(tmp_path):
 )
 def test_a_bare_array_beside_a_labelled_cohort_is_warned_of_when_both_are_stored(method, options):
     client = Client.__new__(Client)
-    client.cohort = lambda name: SimpleNamespace(info=SimpleNamespace(has_marker_labels=name == "york"))
-    client.submit_request = lambda request: request
+    client.cohort = lambda name: SimpleNamespace(
+        info=SimpleNamespace(has_marker_labels=name == "york", source=None)
+    )
+    client.submit_request = lambda request, _: request
     with pytest.warns(UserWarning, match="paired by position"):
         assert getattr(client, method)("york", "bare", **options).b == "bare"

@@ -29,6 +29,7 @@ ALL = replace(
 )
 PANEL = ALL.take(slice(30, None))
 REF = {"align": True, "absent": "ref"}
+BOTH_REF = {"align": True, "absent": "ref,ref"}
 
 
 @pytest.fixture
@@ -50,18 +51,20 @@ def assert_true(source, rows, columns=None):
     assert columns is None or sorted(columns_of(source)) == list(columns)
 
 
-def as_files(path, panel, **options):
-    return open_inputs(path, panel, align=True, **options)[0]
+def as_files(path, panel, absent=None, **options):
+    return open_inputs(path, panel, align=True, absent=absent and f"{absent},missing", **options)[0]
 
 
 def stored(path, panel, absent=None, **options):
-    sides = Stored(open_source(panel)), Stored(open_source(path, absent=absent, missing="pairwise"))
-    return open_inputs(*sides, align=True, absent=absent, **options)[1]
+    sides = [(panel, "missing"), (path, absent)]
+    cohorts = (Stored(open_source(file, absent=word, missing="pairwise")) for file, word in sides)
+    return open_inputs(*cohorts, align=True, **options)[1]
 
 
 def appended(path, panel, **options):
     options |= {"align": True, "missing": "pairwise"}
-    grown = Stored(open_source(panel)).append(open_source(path, **options), **options)._open("pairwise")
+    cohort = Stored(open_source(panel, absent="missing"))
+    grown = cohort.append(open_source(path, **options), **options)._open("pairwise")
     batch = grown.take_samples(range(len(PANEL.samples), grown.samples))
     return batch.take(np.flatnonzero(codes(batch)[0] != 3))
 
@@ -89,7 +92,7 @@ def test_variant_sites_give_the_whole_genotypes_by_any_road(tmp_path, panel, roa
     names = [NAMES[at] for at in wanted]
     lists = [{}, {"extract": names}, {"exclude": sorted({*NAMES} - {*names})}][seed % 3]
     assert_true(road(path, panel, absent="ref", **lists), rows, wanted)
-    with pytest.raises(Refused, match="only variant sites"):
+    with pytest.raises(Refused, match="does not list"):
         road(path, panel, **lists)
 
 
@@ -97,32 +100,24 @@ def test_variant_sites_give_the_whole_genotypes_by_any_road(tmp_path, panel, roa
 @pytest.mark.parametrize("people", [1, 3, 12])
 def test_typed_people_get_no_calls_that_they_lack(tmp_path, panel, road, people):
     path = write(ALL.take(slice(people), slice(3000)), tmp_path / "typed.vcf")
-    for absent in None, "ref":
-        assert_true(road(path, panel, absent=absent), slice(people), range(3000))
+    assert_true(road(path, panel, absent="missing"), slice(people), range(3000))
 
 
 @pytest.mark.parametrize("people", [1, 2, 12])
 def test_a_typed_cohort_is_not_filled_beside_the_genome_of_one_of_its_people(tmp_path, people):
     typed = write(ALL.take(slice(people), slice(2500)), tmp_path / "typed.vcf")
     genome = write(variant_sites(ALL.take([0])), tmp_path / "genome.vcf")
-    for source, rows in zip(open_inputs(typed, genome, **REF), (slice(people), [0]), strict=True):
+    for source, rows in zip(
+        open_inputs(typed, genome, align=True, absent="missing,ref"), (slice(people), [0]), strict=True
+    ):
         assert_true(source, rows, range(2500))
-
-
-def test_a_typed_cohort_without_its_monomorphic_markers_is_not_taken_for_whole_genomes(tmp_path):
-    genome = write(variant_sites(ALL.take([20])), tmp_path / "genome.vcf")
-    whole = write(variant_sites(ALL.take(slice(6))), tmp_path / "whole.vcf")
-    assert_true(open_inputs(whole, genome, **REF)[0], slice(6))
-    typed = write(variant_sites(ALL.take(slice(6), slice(2500))), tmp_path / "typed.vcf")
-    with pytest.raises(Refused, match="untyped sites"):
-        open_inputs(typed, genome, **REF)
 
 
 def test_two_people_with_rejected_candidates_are_both_filled(tmp_path):
     paths = [write(with_rejected(row), tmp_path / f"{row}.vcf") for row in (0, 1)]
-    with pytest.raises(Refused, match="only variant sites"):
+    with pytest.raises(Refused, match="does not list"):
         open_inputs(*paths, align=True)
-    for row, source in enumerate(open_inputs(*paths, **REF)):
+    for row, source in enumerate(open_inputs(*paths, **BOTH_REF)):
         assert_true(source, [row])
         assert codes(source).sum() == ALL.calls[row].sum()
 
@@ -131,7 +126,9 @@ def test_two_people_with_rejected_candidates_are_both_filled(tmp_path):
 @pytest.mark.parametrize("other", [ALL.take([20], np.flatnonzero(~DIFFICULT)), variant_sites(ALL.take([20]))])
 def test_a_joint_file_with_rejected_candidates_is_filled_beside_one_person(tmp_path, people, other):
     joint = ALL.take(slice(people), np.flatnonzero(ALL.calls[:people].any(axis=0) | DIFFICULT))
-    found = open_inputs(write(joint, tmp_path / "joint.vcf"), write(other, tmp_path / "one.vcf"), **REF)[0]
+    found = open_inputs(write(joint, tmp_path / "joint.vcf"), write(other, tmp_path / "one.vcf"), **BOTH_REF)[
+        0
+    ]
     assert_true(found, slice(people))
     assert set(found.labels.markers) >= set(other.markers)
 
@@ -141,9 +138,9 @@ def test_two_merged_genomes_with_rejected_candidates_are_refused_or_filled(tmp_p
     calls = ALL.calls[:people].copy()
     calls[:2][(calls[:2] == 0) & ~DIFFICULT] = 3
     path = write(replace(ALL.take(slice(people)), calls=calls), tmp_path / "merged.vcf")
-    with pytest.raises(Refused, match="only variant sites"):
+    with pytest.raises(Refused, match="--absent merged"):
         open_source(path, missing="pairwise")
-    assert_true(open_source(path, absent="ref"), slice(people))
+    assert_true(open_source(path, absent="merged"), slice(people))
 
 
 @pytest.mark.parametrize("seed", range(8))
@@ -165,12 +162,12 @@ def test_a_frame_of_people_needs_no_positions():
 def test_keep_does_not_hide_a_joint_file_with_rejected_candidates(tmp_path, panel, road):
     path = write(ALL.take(slice(3), ALL.calls[:3].any(axis=0) | DIFFICULT), tmp_path / "three.vcf")
     assert_true(road(path, panel, absent="ref", remove=["s1", "s2"]), [0], range(SITES))
-    with pytest.raises(Refused, match="only variant sites"):
+    with pytest.raises(Refused, match="does not list"):
         road(path, panel, remove=["s1", "s2"])
 
 
 @pytest.mark.parametrize(("people", "options"), [(2, {}), (12, {"geno": 0.1})])
-@pytest.mark.parametrize("absent", [None, "ref"])
+@pytest.mark.parametrize("absent", [None, "ref", "merged"])
 def test_a_small_or_filtered_merged_file_that_was_stored_unasked_is_refused(
     tmp_path, people, options, absent
 ):
@@ -184,17 +181,6 @@ def test_a_small_or_filtered_merged_file_that_was_stored_unasked_is_refused(
         open_inputs(Stored(unasked), missing="pairwise", absent=absent)
 
 
-def test_ref_is_refused_for_a_merged_file_whose_gaps_were_stored_as_unknown(tmp_path, panel):
-    data = variant_sites(ALL.take(slice(12)))
-    path = write(replace(data, calls=np.where(data.calls, data.calls, 3)), tmp_path / "merged.vcf")
-    cohort = Stored(open_source(path, absent="missing", missing="pairwise"))
-    with pytest.raises(Refused, match="stored with --absent missing"):
-        open_inputs(cohort, missing="pairwise", absent="ref")
-    assert np.array_equal(codes(open_inputs(cohort, missing="pairwise")[0]) == 3, data.calls == 0)
-    alone = Stored(open_source(write(variant_sites(ALL.take([0])), tmp_path / "one.vcf"), absent="missing"))
-    assert_true(open_inputs(alone, panel, **REF)[0], [0], range(SITES))
-
-
 def test_a_frames_level_of_names_serves_lists_and_alignment(panel):
     levels = pd.MultiIndex.from_tuples(MARKERS, names=["SNP", "CHR", "POS", "COUNTED", "ALT"])
     frame = pd.DataFrame(ALL.calls[:30], columns=levels)
@@ -205,9 +191,9 @@ def test_a_frames_level_of_names_serves_lists_and_alignment(panel):
 def test_a_merged_file_with_rejected_candidates_is_refused_or_filled(tmp_path):
     written = np.random.default_rng(2).random(ALL.calls.shape) < np.where(DIFFICULT, 0.6, 0.03)
     path = write(replace(ALL, calls=np.where((ALL.calls > 0) | written, ALL.calls, 3)), tmp_path / "all.vcf")
-    with pytest.raises(Refused, match="only variant sites"):
+    with pytest.raises(Refused, match="--absent merged"):
         open_source(path, missing="pairwise")
-    assert_true(open_source(path, absent="ref"), slice(None))
+    assert_true(open_source(path, absent="merged"), slice(None))
     unasked = open_source(path, absent="missing", missing="pairwise")
     with pytest.raises(Refused, match="upload its files again"):
         open_inputs(Stored(replace(unasked, steps=unasked.steps[:1])), missing="pairwise")
@@ -229,22 +215,15 @@ def test_poorly_called_relatives_are_not_taken_for_a_merged_file(tmp_path, copie
     assert np.array_equal(codes(open_source(path, missing="pairwise")), calls)
 
 
-def test_a_files_kind_shows_beside_a_smaller_cohort_and_through_keep(tmp_path, panel):
-    five = write(variant_sites(ALL.take(slice(5))), tmp_path / "five.vcf")
-    with pytest.raises(Refused, match="only variant sites"):
-        open_inputs(write(ALL.take(slice(5, 8)), tmp_path / "three.bed"), five, align=True)
-    assert_true(open_inputs(five, panel, remove=ALL.samples[1:5], **REF)[0], [0], range(SITES))
-
-
 @pytest.mark.parametrize("options", [{"missing": "pairwise"}, {"geno": 0}])
 def test_the_last_samples_of_a_bed_are_judged_too(tmp_path, monkeypatch, options):
     monkeypatch.setattr(sources, "chunk_rows", lambda markers: 16)
     calls = ALL.calls.copy()
     calls[-1][calls[-1] == 0] = 3
     path = write(replace(ALL, calls=calls), tmp_path / "merged.bed")
-    with pytest.raises(Refused, match="such as s69"):
+    with pytest.raises(Refused, match="--absent merged"):
         open_inputs(path, **options)
-    assert_true(open_source(path, absent="ref"), slice(None))
+    assert_true(open_source(path, absent="merged"), slice(None))
 
 
 def test_ref_is_refused_for_an_array_that_lacks_its_zeros():
@@ -272,12 +251,12 @@ def test_sites_under_an_uncalled_deletion_are_not_filled(tmp_path, panel):
 def test_a_cohort_of_one_genome_invents_no_calls_for_those_who_join_it(tmp_path, panel):
     first, second = (write(variant_sites(ALL.take([row])), tmp_path / f"{row}.vcf") for row in (0, 1))
     cohort = Stored(open_source(first, absent="ref"))
-    with pytest.raises(Refused, match="variant sites of its first few samples"):
+    with pytest.raises(Refused, match="variant sites of its first samples"):
         cohort.append(open_source(second, **REF), **REF)
     typed = write(ALL.take(slice(1, 30), np.flatnonzero(ALL.calls[0])), tmp_path / "typed.vcf")
     for grown in cohort.append(open_source(typed)), read_grown(first, [typed], Reading(**REF)):
-        with pytest.raises(Refused, match="variant sites of its first few samples"):
-            open_inputs(grown, panel, **REF)
+        with pytest.raises(Refused, match="variant sites of its first samples"):
+            open_inputs(grown, panel, align=True, absent="ref,missing")
 
 
 def test_extract_keeps_a_variant_that_only_the_other_cohort_names(tmp_path, panel):

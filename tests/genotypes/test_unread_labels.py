@@ -119,7 +119,7 @@ def on(*chromosomes):
 @pytest.mark.parametrize(("last", "matched"), [("X", 9), ("29", 9), ("22", 10)])
 def test_chromosome_23_is_x_only_if_nothing_says_otherwise(tmp_path, last, matched):
     a, b = (write(on(*[1] * 8, each, last), tmp_path / f"{each}.bed") for each in (23, "X"))
-    assert open_inputs(a, b, align=True)[0].markers == matched
+    assert open_inputs(a, b, align=True, absent="missing")[0].markers == matched
 
 
 def test_autosomes_are_not_chosen_from_more_chromosomes_than_people_have(tmp_path):

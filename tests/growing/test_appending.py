@@ -203,7 +203,8 @@ def test_the_command_treats_a_batch_as_an_upload(client, env, tmp_path):
     before = client.me().stored_bytes
     assert "duplicate sample IDs" in refusal(data.take(slice(39, 60)))
     assert "--align" in refusal(new.take(columns=slice(399)))
-    assert "--missing pairwise" in refusal(new.take(columns=slice(399)), "--align")
+    assert "--absent missing,missing" in refusal(new.take(columns=slice(399)), "--align")
+    assert "--missing pairwise" in refusal(new.take(columns=slice(399)), "--align", "--absent", "missing")
     assert "missing calls" in refusal(study(60, 400, missing=0.1).take(slice(40, 60)))
     swapped = new.relabel(3, counted=new.markers[3].other, other=new.markers[3].counted)
     swapped = replace(swapped, calls=np.where(np.arange(400) == 3, 2 - new.calls, new.calls))
@@ -224,7 +225,10 @@ def test_an_aligned_batch_has_missing_calls_at_the_markers_that_it_lacks(client,
     data = study(30, 101)
     client.upload(write(data.take(slice(20)), tmp_path / "old.bed"), "york")
     batch = write(data.take(slice(20, 30), slice(2, 100)), tmp_path / "new.vcf")
-    grown = client.append("york", batch, align=True, missing="pairwise")
+    with pytest.warns(match="missing calls at 3 of the cohort's 101 markers"):
+        grown = client.append("york", batch, align=True, missing="pairwise", absent="missing")
+    with pytest.warns(match="--mind left out ALL 10 samples that were appended from new.vcf"):
+        grown.filter(mind=0.01)
     expected = data.calls.astype(np.int8)
     expected[20:, [0, 1, 100]] = -1
     assert grown.info.digest == client.upload(expected, missing="pairwise").info.digest

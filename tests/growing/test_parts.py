@@ -128,7 +128,8 @@ def test_files_in_batches_are_read_and_filtered_as_one(tmp_path):
     data, at = study(50, 101), tmp_path.joinpath
     first, second = write(data.take(slice(20)), at("a.bed")), write(data.take(slice(20, 21)), at("b.vcf"))
     third = write(data.take(slice(21, None), slice(2, None)), at("c.pgen"))
-    reading = Reading(align=True, missing="pairwise", remove=["s20", "s49"], exclude=["rs7"], chr="1-2")
+    filters = {"remove": ["s20", "s49"], "exclude": ["rs7"], "chr": "1-2"}
+    reading = Reading(align=True, absent="missing", missing="pairwise", **filters)
     [source] = read_inputs(read_grown(first, [second, third], reading), None, reading)
     data.calls[21:, :2] = 3
     expected = data.take(np.r_[:20, 21:49], np.r_[:7, 8:68])

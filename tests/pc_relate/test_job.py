@@ -448,7 +448,7 @@ def test_verify_filters_each_part_of_a_grown_cohort_as_it_was_filtered(client, t
 
 @pytest.mark.parametrize(("of_batches", "midway"), [({"chr": "1,2"}, {}), ({}, {"maf": 0.1})])
 def test_verify_follows_a_filter_of_the_batches_alone_or_between_them(client, tmp_path, of_batches, midway):
-    people, given = study(60, 900), {"missing": "pairwise"}
+    people, given = study(60, 900), {"missing": "pairwise", "absent": "missing"}
     first, *batches = (
         write(people.take(slice(top, top + 20)), tmp_path / f"{top}.bed") for top in (0, 20, 40)
     )
@@ -476,7 +476,8 @@ def test_verify_gives_a_choice_of_markers_to_the_other_cohort_too(client, tmp_pa
 @pytest.mark.parametrize("grown", [False, True], ids=["uploaded", "grown"])
 @pytest.mark.parametrize("filtered", ["a", "b", "ab"])
 def test_verify_gives_a_filter_only_to_the_cohorts_that_had_it(client, tmp_path, filtered, grown):
-    people, given = replace(study(90, 2000), calls=families(90, 2000)), {"missing": "pairwise", "align": True}
+    people = replace(study(90, 2000), calls=families(90, 2000))
+    given = {"missing": "pairwise", "align": True, "absent": "missing"}
     first, batch, other = (
         write(people.take(slice(top, top + 30)), tmp_path / f"{top}.bed") for top in (0, 30, 60)
     )
@@ -496,7 +497,7 @@ def test_verify_gives_a_filter_only_to_the_cohorts_that_had_it(client, tmp_path,
 def test_verify_follows_a_filter_that_one_cohort_had_and_then_both(client, tmp_path):
     people = replace(study(60, 2000), calls=families(60, 2000))
     first, other = (write(people.take(slice(top, top + 30)), tmp_path / f"{top}.bed") for top in (0, 30))
-    given = {"missing": "pairwise", "maf": 0.1}
+    given = {"missing": "pairwise", "absent": "missing", "maf": 0.1}
     stored, out = client.upload(first, **given), tmp_path / "t.kin0"
     kinmul.kinship(stored, other, 0.0442, client=client, align=True, **given).save(out)
     assert kinmul.verify(out, first, other, align=True, **given).provenance_compared
@@ -506,7 +507,7 @@ def test_verify_aligns_a_grown_cohort_as_a_whole_only_if_its_job_did(client, tmp
     people, at, given = (
         replace(study(60, 3000), calls=families(60, 3000)),
         tmp_path.joinpath,
-        {"missing": "pairwise"},
+        {"missing": "pairwise", "absent": "missing"},
     )
     parts = {
         "a": (slice(30), slice(1, None)),

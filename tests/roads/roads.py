@@ -15,6 +15,7 @@ from tests.roads.traveller import OF_CALLERS, Given
 
 BY_LABELS = ("keep", "remove", "extract", "exclude", "chr")
 PAIRWISE = {"missing": "pairwise"}
+TYPED = {"absent": "missing"}
 
 
 def one_cohort(who):
@@ -28,7 +29,7 @@ def one_cohort(who):
     elif kind == "merged genomes":
         stated = who.random.random(data.calls.shape) < 0.03 * who.does("rejected candidates")
         written = replace(data, calls=np.where((data.calls > 0) | stated, data.calls, 3))
-        reading, formats = {"absent": "ref"}, OF_CALLERS
+        reading, formats = {"absent": "merged"}, OF_CALLERS
     filters = who.filters([data], (*BY_LABELS, "mind", "geno", "hwe", "maf"))
     options = later = who.options(filters)
     way, aligning = who.picks("files", "stored", "appended"), {}
@@ -78,9 +79,11 @@ def two_cohorts(who):
     filters = who.filters([panel, few], (*BY_LABELS, "maf"))
     inputs = [_perhaps_stored(who, who.genotypes(panel, SUFFIXES), {}), _perhaps_stored(who, source, reading)]
     sides = [_at(side, names & {marker.name for marker in panel.markers}) for side in (panel, few)]
+    words = ["missing", reading["absent"]]
     if who.does("the few come first"):
         inputs, sides = inputs[::-1], [counting_other_alleles(side, swapped) for side in sides[::-1]]
-    options = reading | who.options(filters, with_fids=False) | {"align": True}
+        words.reverse()
+    options = who.options(filters, with_fids=False) | {"align": True, "absent": ",".join(words)}
     saved = getattr(Analyses(who, inputs, options, sides, filters), who.picks("multiply", "kinship"))()
     kinmul.verify(saved, *(given.parts[0] for given in inputs), **options)
 
@@ -94,9 +97,12 @@ def two_people(who):
     inputs = [_perhaps_stored(who, source, reading) for source, _, _, reading in dressed]
     _, names, _, reading = dressed[0]
     # Nothing shows whether a site at which both have the same one allele is a marker.
-    sides, options = [_at(side, names) for side in sides], reading | {"align": True}
+    sides, options = (
+        [_at(side, names) for side in sides],
+        {"align": True, "absent": ",".join([reading["absent"]] * 2)},
+    )
     saved = Analyses(who, inputs, options, sides, {}, counts_all_markers=False).kinship()
-    kinmul.verify(saved, *(given.parts[0] for given in inputs), **options)
+    kinmul.verify(saved, *(given.parts[0] for given in inputs), align=True)  # by its provenance's words
 
 
 def joining(who):
@@ -132,9 +138,10 @@ def lookup(who):
     few = panel.take(who.random.permutation(len(panel.samples))[: who.picks(1, 3, 12)])
     source, names, _, reading = _dressed(who, few)
     filters = who.filters([panel, few], ("extract", "exclude", "chr"))
-    options = reading | who.options(filters) | {"align": True}
+    options = who.options(filters) | {"align": True}
     order = -1 if who.does("the few come first") else 1
     inputs, sides = [given, _perhaps_stored(who, source, reading)], [_at(panel, names), _at(few, names)]
+    options |= reading if inputs[1].cohort is source else {}  # a stored cohort has its word already
     saved = Analyses(who, inputs[::order], options, sides[::order], filters).kinship()
     assert who.client.cohort(given.cohort).info.digest in saved.with_suffix(".kin0.json").read_text()
 
@@ -209,11 +216,11 @@ def _dressed(who, data, kind=None):
     if kind == "PLINK 1":
         written, swapped = as_plink_1(data)
         snps = {marker.name for marker in data.take(columns=truth.is_snp(data)).markers}
-        return who.genotypes(written, [".bed"]), snps, swapped, {}
+        return who.genotypes(written, [".bed"]), snps, swapped, TYPED
     data = data.take(columns=who.random.random(len(names)) < 0.85)
     if kind == "respelt":
         data, swapped = who.respelt(data)
-    return who.genotypes(data, SUFFIXES), {marker.name for marker in data.markers}, swapped, {}
+    return who.genotypes(data, SUFFIXES), {marker.name for marker in data.markers}, swapped, TYPED
 
 
 def _at(data, names):

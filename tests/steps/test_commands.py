@@ -91,7 +91,9 @@ def test_other_markers_and_alleles_are_refused_unless_they_are_aligned(cluster, 
         assert len(client.cohorts()) == before
         aligned = kinmul.project("swapped.bed", "a", client, missing="pairwise", align=True)
         assert np.array_equal(aligned.scores[100:], table("a.eigenvec")[2][100:])
-        kinmul.project("fewer.bed", "a", client, missing="pairwise", align=True).save("fewer")
+        kinmul.project("fewer.bed", "a", client, missing="pairwise", align=True, absent="missing").save(
+            "fewer"
+        )
     kinmul.verify("fewer.eigenvec", "fewer.bed", onto="a", missing="pairwise", align=True)
 
 

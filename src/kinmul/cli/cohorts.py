@@ -10,6 +10,7 @@ from kinmul.cli.display import Terminal, bar, confirm, print_json, print_rows, r
 from kinmul.client import facts
 from kinmul.client.cohorts import appending
 from kinmul.client.connection import connect
+from kinmul.data.cohorts.batches import read_batch
 from kinmul.data.cohorts.name_lists import mostly_not_found, read_lists
 from kinmul.data.cohorts.patterns import in_pattern_order
 from kinmul.data.cohorts.reading import OPTIONS, Filters, Reading
@@ -75,7 +76,7 @@ def append(
     before = client.cohort(which).info
     with terminal.reading():
         reading = read_lists(reading)
-        source = read_source(in_pattern_order(files), reading)
+        source = read_batch(in_pattern_order(files), reading)
     for note in mostly_not_found([source], reading):
         terminal.note(note)
     with terminal.uploading(source) as progress:

@@ -11,7 +11,7 @@ from typing import Literal, Self, Unpack, cast
 from kinmul.analyses.above import least_above
 from kinmul.arithmetic.coding.code import Basis
 from kinmul.client.cohorts.appending import append
-from kinmul.client.cohorts.cohort import Cohort, paired_by_position
+from kinmul.client.cohorts.cohort import Cohort, comparing_alleles_s, paired_by_position
 from kinmul.client.cohorts.deriving import StoredSource, counting_s, derive
 from kinmul.client.cohorts.upload import upload
 from kinmul.client.job import Job
@@ -27,6 +27,7 @@ from kinmul.client.transport.service import (
     validated,
 )
 from kinmul.client.transport.transfer import Progress
+from kinmul.data.cohorts.batches import read_batch
 from kinmul.data.cohorts.name_lists import mostly_not_found, read_lists
 from kinmul.data.cohorts.reading import Missing, Reading, ReadingOptions, with_options
 from kinmul.data.cohorts.sources import Genotypes, read_source
@@ -117,7 +118,7 @@ class Client:
         """
         reading = Reading(missing=missing or Reading.missing, align=align, autosomes=autosomes, **options)
         reading = read_lists(reading)
-        source, warn = read_source(source, reading), partial(warnings.warn, stacklevel=4)
+        source, warn = read_batch(source, reading), partial(warnings.warn, stacklevel=4)
         for note in mostly_not_found([source], reading):
             warnings.warn(note, stacklevel=3)
         reference = cohort.id if isinstance(cohort, Cohort) else cohort
@@ -171,8 +172,7 @@ class Client:
             basis=basis,
             prime_bits=prime_bits,
         )
-        self._warn_if_paired_by_position(a, b)
-        return cast(Job[Table], self.submit_request(request))
+        return cast(Job[Table], self._submit_named(request, a, b))
 
     def above(
         self,
@@ -198,8 +198,7 @@ class Client:
         request = _submission(
             a, b, reducer="above", minimum=least_above(threshold), key=key, missing=missing, reuse=reuse
         )
-        self._warn_if_paired_by_position(a, b)
-        return cast(Job[SparseTable], self.submit_request(request))
+        return cast(Job[SparseTable], self._submit_named(request, a, b))
 
     def kinship(
         self,
@@ -255,8 +254,7 @@ class Client:
             basis=basis,
             prime_bits=prime_bits,
         )
-        self._warn_if_paired_by_position(a, b)
-        return cast(Job[Pairs], self.submit_request(request))
+        return cast(Job[Pairs], self._submit_named(request, a, b))
 
     def dry_run(
         self,
@@ -316,11 +314,15 @@ class Client:
         )
         return self.dry_run_request(request)
 
-    def submit_request(self, submission: models.Submission) -> Job:
-        """Sends a job request in the form that the HTTP API takes. Most callers want `submit`."""
+    def submit_request(self, submission: models.Submission, work_s: float = 0) -> Job:
+        """Sends a job request in the form that the HTTP API takes. Most callers want `submit`.
+
+        Args:
+            work_s: How many seconds the service may need to count genotypes before it answers.
+        """
         if submission.key is None:  # with a key, the client's own retries cannot start a second job
             submission = submission.model_copy(update={"key": uuid.uuid4().hex})
-        attempt, work_s = new_attempt(), self._planning_s(submission)
+        attempt, work_s = new_attempt(), max(work_s, self._planning_s(submission))
 
         def send(**query: bool) -> Job:
             info = self._service.call(
@@ -332,7 +334,7 @@ class Client:
             return send()
         except Refused as refusal:
             if refusal.message == models.WITHDRAWN:  # a copy was refused, for a cause that has passed
-                return self.submit_request(submission)
+                return self.submit_request(submission, work_s)
             if isinstance(refusal, RefusedOnRepeat):  # a copy that still waits must not start the job
                 with suppress(Refused):
                     return send(withdraw=True)
@@ -344,13 +346,16 @@ class Client:
             models.DryRun, "POST", "/plans", submission, work_s=self._planning_s(submission)
         )
 
-    def _warn_if_paired_by_position(self, a: Named, b: Named | None) -> None:
-        if b is None or a == b:
-            return
-        with suppress(Refused):  # the submission may still be the retry of a job that was accepted
-            sides = (side if isinstance(side, Cohort) else self.cohort(side) for side in (a, b))
-            if note := paired_by_position(*(side.info for side in sides)):
-                warnings.warn(note, stacklevel=3)
+    def _submit_named(self, submission: models.Submission, a: Named, b: Named | None) -> Job:
+        """Submits a job on these cohorts, and warns if nothing checks that they have the same markers."""
+        work_s = 0.0
+        if b is not None and a != b:
+            with suppress(Refused):  # the submission may still be the retry of a job that was accepted
+                sides = [(side if isinstance(side, Cohort) else self.cohort(side)).info for side in (a, b)]
+                if note := paired_by_position(*sides):
+                    warnings.warn(note, stacklevel=3)
+                work_s = comparing_alleles_s(sides)
+        return self.submit_request(submission, work_s)
 
     def _planning_s(self, submission: models.Submission) -> float:
         """Before it plans a relationship matrix, the service counts all of the cohort's genotypes."""

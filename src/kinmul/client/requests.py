@@ -11,7 +11,7 @@ from typing import Any, Generic, Literal, cast
 from kinmul.analyses.above import least_above
 from kinmul.analyses.grm import Method
 from kinmul.client.cohorts import upload as uploading
-from kinmul.client.cohorts.cohort import Cohort, paired_by_position
+from kinmul.client.cohorts.cohort import Cohort, comparing_alleles_s, paired_by_position
 from kinmul.client.cohorts.deriving import StoredSource
 from kinmul.client.cohorts.inputs import Input, read_inputs
 from kinmul.client.cohorts.lookups import spread
@@ -67,11 +67,12 @@ class PreparedJob(Generic[ResultT]):
     client: Client
     submission: models.Submission
     uploaded: Sequence[Cohort] = ()  # for this job alone
+    work_s: float = 0  # that the service may need before it accepts the job
 
     def submit(self, key: str | None = None) -> Job[ResultT]:
         with deleted_if_refused(self.uploaded):
             submission = validated(models.Submission, **self.submission.model_dump() | {"key": key})
-            return cast(Job[ResultT], self.client.submit_request(submission))
+            return cast(Job[ResultT], self.client.submit_request(submission, self.work_s))
 
     def dry_run(self) -> models.DryRun:
         with deleted_if_refused(self.uploaded):
@@ -179,7 +180,8 @@ def _request(
     fields |= vars(computing) | {"missing": "pairwise" if stored.is_spread else reading.missing}
     ids = {side: cohort.id for side, cohort in zip("ab", stored.cohorts, strict=False)}
     with deleted_if_refused(stored.uploaded):
-        return PreparedJob(client, validated(models.Submission, **ids, **fields), stored.uploaded)
+        work_s = comparing_alleles_s([cohort.info for cohort in stored.cohorts])
+        return PreparedJob(client, validated(models.Submission, **ids, **fields), stored.uploaded, work_s)
 
 
 def _store(

@@ -1,26 +1,20 @@
 """Refuses a job on two cohorts that count opposite alleles, where their labels cannot show it."""
 
-import numpy as np
-
 from kinmul.coordinator.cohorts import labels
 from kinmul.coordinator.service import Service
 from kinmul.data.cohorts.opposite_alleles import refuse_opposite_frequencies
-from kinmul.data.cohorts.variant_sites import PREDICTORS
 from kinmul.ledger.records.cohorts import CohortRecord
 from kinmul.protocol.numbers import MOST_MARKERS
 
 
 async def refuse_opposite(service: Service, user: str, a: CohortRecord, b: CohortRecord) -> None:
-    """Only such cohorts are counted, which takes live workers."""
+    """Counts only such cohorts, which takes live workers. All samples count, so their order cannot matter."""
     are_labelled = all("markers" in side.label_digests for side in (a, b))
     if a.facts.digest == b.facts.digest or not are_labelled or a.facts.markers > MOST_MARKERS:
         return
     if await _is_in_doubt(service, user, a) or await _is_in_doubt(service, user, b):
         service.runner.require_workers_in_service()
-        counts = [
-            await service.runner.deriver.count(user, side, np.arange(min(side.samples, PREDICTORS)))
-            for side in (a.facts, b.facts)
-        ]
+        counts = [await service.runner.deriver.count(user, side) for side in (a.facts, b.facts)]
         names = [f"cohort {side.name or side.facts.id!r}" for side in (a, b)]
         await service.aside(refuse_opposite_frequencies, names[0], names[1], counts[0], counts[1])
 

@@ -14,6 +14,7 @@ READERS = {
     ".zarr": "vcz",
     ".npy": "npy",
 }
+FROM_CALLERS = tuple(ending for ending, reader in READERS.items() if reader in ("vcf", "vcz"))
 COMPANIONS = {".bim": ".bed", ".fam": ".bed", ".pvar": ".pgen", ".psam": ".pgen"}
 # What each other format is called, and how plink2 reads it.
 OTHER_FORMATS = {

@@ -51,9 +51,9 @@ def count_by_sample(packed: Packed, columns: int) -> NDArray[np.int64]:
     return np.stack([zeros, odd - both, large - both, both - (-columns % 4)], axis=1)
 
 
-def missing_as_zero(packed: Packed, columns: int, rows: NDArray[np.bool_]) -> Packed:
-    """A copy in which the missing calls of these rows are zeros."""
-    missing = (packed & (packed >> 1) & LOW_BITS) * rows[:, None]
+def missing_as_zero(packed: Packed, columns: int) -> Packed:
+    """A copy in which the missing calls are zeros."""
+    missing = packed & (packed >> 1) & LOW_BITS
     missing[:, -1] &= 0xFF >> 2 * (-columns % 4)  # the filler stays
     return np.asarray(packed ^ (missing * MISSING), np.uint8)
 

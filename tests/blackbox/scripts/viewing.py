@@ -77,7 +77,7 @@ class Lookups(Script):
         order, swapped = (np.arange(markers), []) if self.chance(0.4) else (order, order[::7])
         file = write_bed(self.folder / "few", few, [f"n{row}" for row in range(len(few))], order, swapped)
         few[:, np.setdiff1d(range(markers), order)] = -1
-        options = {"client": self.client, "align": True, "missing": "pairwise"}
+        options = {"client": self.client, "align": True, "absent": "missing", "missing": "pairwise"}
         if self.chance(0.3):
             result = self.step("look up", lambda: kinmul.multiply(stored, file, **options))
             table = truth.product(np.maximum(calls, 0), np.maximum(few, 0))

@@ -11,6 +11,7 @@ from kinmul.client.cohorts.upload import Uploader, abandon, has_markers, labels_
 from kinmul.client.transport.service import FAULTY_COORDINATOR, ServiceConnection, path_of, validated
 from kinmul.client.transport.transfer import Progress
 from kinmul.data import chunks
+from kinmul.data.cohorts import batch_notes
 from kinmul.data.cohorts.batches import fit, stacked
 from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.source import Source
@@ -38,6 +39,8 @@ def append(
     if not (source.labels.names_counted_alleles and has_markers(cohort, labels)):
         source = fit(open_stored(service, cohort, "pairwise", omit_ids=True), source, reading)
         labels = labels_of(source)
+        if lost := batch_notes.of_alignment(source):
+            note(lost)
     if cohort.has_marker_labels != bool(source.labels.markers):
         labelled, bare = ("cohort", "batch") if cohort.has_marker_labels else ("batch", "cohort")
         note(

@@ -1,6 +1,7 @@
 """A cohort that the service holds."""
 
 import warnings
+from collections.abc import Sequence
 from contextlib import suppress
 from typing import Unpack, cast
 
@@ -31,6 +32,13 @@ def paired_by_position(a: models.CohortInfo, b: models.CohortInfo) -> str | None
         f"{labelled} has marker labels and {bare} has none, so their columns are paired by position. "
         "Nothing checks that they are the same markers, or that they count the same alleles."
     )
+
+
+def comparing_alleles_s(cohorts: Sequence[models.CohortInfo]) -> float:
+    """How long the service may count before it accepts a job on a frame, whose counted allele it checks."""
+    are_labelled = len(cohorts) == 2 and all(each.has_marker_labels for each in cohorts)
+    has_frame = not all(each.source for each in cohorts)
+    return sum(map(deriving.counting_s, cohorts)) if are_labelled and has_frame else 0
 
 
 class Cohort:

@@ -28,28 +28,41 @@ def read_inputs(a: Input, b: Input | None, reading: Reading) -> list[Source]:
         filtered_later=reading.drops_missing_calls,
     )
 
+    words = absent.words_for(reading, [not isinstance(side, Cohort) for side in sides])
+    readings = [replace(each, absent=word) for word in words]
+
     # In turn, since each takes all the cores and much memory. A stored cohort often has a file's markers.
     with (
         nullcontext() if sum(not isinstance(side, Cohort) for side in sides) < 2 else equal_lists_read_once()
     ):
-        read = [side if isinstance(side, Cohort) else read_source(side, each) for side in sides]
+        read = [
+            side if isinstance(side, Cohort) else read_source(side, own)
+            for side, own in zip(sides, readings, strict=True)
+        ]
     likely = next((side.labels.markers for side in read if isinstance(side, Source)), None)
 
     def open_side(side: Input, how: Reading) -> Source:
         if not isinstance(side, Cohort):
             return read_source(side, how)
-        absent.refuse_stored_gaps(stored := side._open(reading.missing, likely), side.info.missing, how)
-        return read_source(stored, how)
+        stored = side._open(reading.missing, likely)
+        absent.refuse_stored_gaps(stored, side.info.missing, reading, how.absent)
+        # Only aligning uses the other words, and recording one would make a new cohort of the stored one.
+        return read_source(
+            stored, how if reading.align or how.absent == "merged" else replace(how, absent=None)
+        )
 
     def drop_samples(sources: Sequence[Source]) -> list[Source]:
         sources = filter_by_calls(sources, reading.by_calls("mind"))
         return list(map(only_autosomes, sources)) if each.autosomes_later else sources
 
-    opened = [open_side(side, each) if isinstance(side, Cohort) else side for side in read]
+    opened = [
+        open_side(side, own) if isinstance(side, Cohort) else side
+        for side, own in zip(read, readings, strict=True)
+    ]
     if len(opened) == 2:
         for at, (one, other) in enumerate((opened[:], opened[::-1])):
             refuse_borrowed_lines(each.keep, one.labels, other.labels, other.name)
-            if again := extracting_alike(one, other, each):
+            if again := extracting_alike(one, other, readings[at]):
                 opened[at] = open_side(sides[at], again)
     if each.align:  # then --mind counts over the shared markers
         opened = drop_samples(pair(opened[0], opened[1], each))

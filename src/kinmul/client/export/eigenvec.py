@@ -19,15 +19,15 @@ from kinmul.client.export.destinations import check_file, open_text, sidecar, to
 from kinmul.data.cohorts.pairing import pair
 from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.source import Source
-from kinmul.data.cohorts.variant_sites import PREDICTORS, VARIANT_SITES
 from kinmul.data.cohorts.view import Numbers, View
-from kinmul.data.labels import ABSENT, Marker, SourceLabels, Step, refuse_control_characters
+from kinmul.data.labels import Marker, SourceLabels, Step, refuse_control_characters
 from kinmul.data.packing import pack
 from kinmul.data.tallies import Weights
 from kinmul.data.text import position_of, read_text
 from kinmul.errors import Refused
 
 _MARKER_HEADINGS = ["CHROM", "POS", "ID", "A1", "OTHER"]
+_STAND_INS = 2048  # the samples of the panel that stands in for the loadings' cohort
 _LINES = 4096  # that are formatted at a time
 
 
@@ -51,10 +51,10 @@ class Loadings:
             files=(self.name,),
             steps=self.steps,
         )
-        described = {name: getattr(held, name) for name in ("name", "labels", "files")} | {"stands_in": True}
-        # A projection needs no other sites than those of the loadings, however those were chosen.
-        described["steps"] = tuple(step for step in self.steps if step.step not in (ABSENT, VARIANT_SITES))
-        panel = View.of(_Panel(unfolded(self.numbers[:, 0])), np.arange(PREDICTORS), **described)
+        described = {name: getattr(held, name) for name in ("name", "labels", "files", "steps")}
+        panel = View.of(
+            _Panel(unfolded(self.numbers[:, 0])), np.arange(_STAND_INS), stands_in=True, **described
+        )
         matched, cohort = pair(panel, cohort, reading, a_is_fixed=True)
         if matched is not panel:
             held = held.take(cast(View, matched).columns.tolist()).noting(matched.steps[len(panel.steps) :])

@@ -21,6 +21,7 @@ from kinmul.client.export import pcs
 from kinmul.client.export.destinations import sidecar
 from kinmul.client.transport.transfer import Progress, in_parallel
 from kinmul.client.verify import (
+    absent_words,
     ancestry,
     grm_verification,
     model_choices,
@@ -39,6 +40,7 @@ from kinmul.client.verify.pair_verification import (
 )
 from kinmul.client.verify.sampling import Sample, Sampled, only
 from kinmul.data import chunks
+from kinmul.data.cohorts.absent import words_for
 from kinmul.data.cohorts.batches import (
     filters_apart,
     left_to_filter,
@@ -49,7 +51,7 @@ from kinmul.data.cohorts.batches import (
 from kinmul.data.cohorts.name_lists import read_lists
 from kinmul.data.cohorts.reading import Missing, Reading, ReadingOptions, with_options
 from kinmul.data.cohorts.source import Source
-from kinmul.data.cohorts.sources import Genotypes
+from kinmul.data.cohorts.sources import Genotypes, read_source
 from kinmul.data.labels import Step
 from kinmul.errors import Corrupt, Refused
 
@@ -135,45 +137,100 @@ def verify(
     part = Sample(sample)
     if isinstance(batches, str | os.PathLike) or hasattr(batches, "shape"):
         raise Refused("bad-input", "batches is a list, with a path or an array for each batch")
-    given = reading = read_lists(reading)
+    recorded: list[list[Step]] = [[], []]
+    with suppress(Corrupt, Refused):  # the check of each kind of result says what is wrong with its record
+        recorded = _recorded_steps(Path(path))
+    words = absent_words.choose(recorded, reading, 1 if b is None else 2, len(batches))
+    given = reading = replace(read_lists(reading), absent=words.on_aligning)
     if batches:
         steps = _recorded_steps(Path(path))[0]
         only_batches = lists_of_batches(steps) if b is None else set()  # or they may be B's
-        a = read_grown(a, batches, reading, steps, only_batches)
+        a = read_grown(a, batches, reading, steps, only_batches, [words.on_reading[0], *words.of_batches])
         reading = left_to_filter(reading, steps, only_batches)
-    if unrelated and (b is not None or listed_in(Path(path)) != "kinship"):
+        if reading.absent:  # the parts have been read by their own words
+            given, reading = (_with_first_word(each, "missing") for each in (given, reading))
+    else:
+        a = _as_stored(a, words.on_reading[0], reading, 0)
+    b = None if b is None else _as_stored(b, words.on_reading[1], reading, 1)
+    checked = _verify_any(
+        Path(path),
+        a,
+        b,
+        reading,
+        given,
+        part,
+        progress,
+        min,
+        onto,
+        unrelated,
+        all_chromosomes=all_chromosomes,
+    )
+    return replace(checked, caveats=checked.caveats + words.caveats)
+
+
+def _with_first_word(reading: Reading, word: str) -> Reading:
+    return replace(reading, absent=",".join([word, *reading.absent_words[1:]]))
+
+
+def _as_stored(genotypes: Genotypes, word: str | None, reading: Reading, side: int) -> Genotypes:
+    """Fills a merged file's gaps now, if the command that aligned it has overridden its word."""
+    if (
+        word != "merged"
+        or reading.absent_words[side:][:1] in ([], ["merged"])
+        or isinstance(genotypes, Cohort)
+    ):
+        return genotypes
+    return read_source(genotypes, replace(only_filters(reading, ()), absent=word))
+
+
+def _verify_any(
+    path: Path,
+    a: Genotypes,
+    b: Genotypes | None,
+    reading: Reading,
+    given: Reading,
+    part: Sample,
+    progress: Progress | None,
+    min: float | None,
+    onto: str | os.PathLike[str] | None,
+    unrelated: str | os.PathLike[str] | None,
+    *,
+    all_chromosomes: bool,
+) -> Verified:
+    """Checks a result of any kind. `reading` lacks those of the `given` filters that A's parts have had."""
+    if unrelated and (b is not None or listed_in(path) != "kinship"):
         raise Refused("bad-input", "--unrelated goes with a .kin0 file of the pairs within one cohort")
-    if Path(path).suffix == ".eigenvec":
-        if sample:
+    if path.suffix == ".eigenvec":
+        if part.size:
             raise Refused("bad-input", "components can only be checked as a whole; leave out --sample")
         if b is not None:
             raise Refused("bad-input", "components are those of one cohort; leave out B")
         source, _ = _own_files(a, None, replace(reading, autosomes_if_known=not all_chromosomes))
-        return _verify_components(Path(path), source, onto, reading, progress)
-    if Path(path).name.endswith(grm_verification.ENDINGS):
+        return _verify_components(path, source, onto, reading, progress)
+    if path.name.endswith(grm_verification.ENDINGS):
         if b is not None:
             raise Refused("bad-input", "a relationship matrix is of one cohort with itself; leave out B")
         source, _ = _own_files(a, None, replace(reading, autosomes_if_known=not all_chromosomes))
-        return _verify_matrix(Path(path), source, min, part, progress)
-    listed = listed_in(Path(path))
+        return _verify_matrix(path, source, min, part, progress)
+    listed = listed_in(path)
 
     def compare(a: Genotypes, b: Genotypes | None, reading: Reading) -> Verified:
         if listed == "entries":
-            return _verify_list(Path(path), *_own_files(a, b, reading), min, part, progress, verify_entries)
+            return _verify_list(path, *_own_files(a, b, reading), min, part, progress, verify_entries)
         if listed == "kinship":
             sides = _own_files(a, b, replace(reading, autosomes_if_known=not all_chromosomes))
-            return _verify_list(Path(path), *sides, min, part, progress, verify_pairs, unrelated)
-        saved = _open(Path(path))
-        if sample:
-            return _verify_some(Path(path), saved, *_own_files(a, b, reading), part, progress)
-        return _verify(Path(path), saved, *_own_files(a, b, reading), progress)
+            return _verify_list(path, *sides, min, part, progress, verify_pairs, unrelated)
+        saved = _open(path)
+        if part.size:
+            return _verify_some(path, saved, *_own_files(a, b, reading), part, progress)
+        return _verify(path, saved, *_own_files(a, b, reading), progress)
 
     try:
         return compare(a, b, reading)
     except Refused:
         # The steps cannot decide it beforehand: a lookup records its filters only for one of its cohorts.
         with suppress(Refused):
-            if b is not None and (apart := _filtered_apart(Path(path), a, b, given)):
+            if b is not None and (apart := _filtered_apart(path, a, b, given)):
                 return compare(*apart)
         raise
 
@@ -186,8 +243,8 @@ def _filtered_apart(
     if not any(own):
         return None
     one, other = (
-        _own_files(side, None, replace(only_filters(reading, filters), align=False))[0]
-        for side, filters in zip((a, b), own, strict=True)
+        _own_files(side, None, replace(only_filters(reading, filters), align=False, absent=word))[0]
+        for side, filters, word in zip((a, b), own, words_for(reading, [True, True]), strict=True)
     )
     return one, other, only_filters(reading, together)
 

@@ -67,7 +67,7 @@ def match(
         _refuse_shuffled_numbers(a if a.labels.markers else b)
         return a, b
     if not align:
-        return a, _in_order(a, b, *_comparable_markers(a, b))
+        return a, _in_order(a, b, *comparable_markers(a, b))
     _refuse_other_orders(a.labels.markers, b.labels.markers, _order_is_known(a, b))
     found = found or alignment_of(a, b)
     _refuse_order_by_calls(a, b, found)
@@ -82,10 +82,10 @@ def match(
 def alignment_of(a: Source, b: Source) -> Alignment:
     """The markers that two cohorts with marker labels share."""
     autosomes = recorded_autosomes(a.steps + b.steps)
-    return align_markers(*_comparable_markers(a, b), autosomes=autosomes, of_few=_either_is_few(a, b))
+    return align_markers(*comparable_markers(a, b), autosomes=autosomes, of_few=_either_is_few(a, b))
 
 
-def _comparable_markers(a: Source, b: Source) -> tuple[list[Marker], list[Marker]]:
+def comparable_markers(a: Source, b: Source) -> tuple[list[Marker], list[Marker]]:
     return comparable(a.labels.markers or [], b.labels.markers or [], order_is_known=_order_is_known(a, b))
 
 

@@ -9,6 +9,8 @@ from typing import Any
 import numpy as np
 
 from kinmul.arithmetic.kernel import Packed
+from kinmul.data.cohorts import absent
+from kinmul.data.cohorts.absent_steps import UNKNOWN_SITES, WITHOUT_CALLS
 from kinmul.data.cohorts.pairing import pair
 from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.source import Source, describe
@@ -30,6 +32,11 @@ _DROPS = {
 }
 
 
+def read_batch(genotypes: Genotypes, reading: Reading) -> Source:
+    """Opens a batch. Of two words in --absent, the first is the cohort's and the second is the batch's."""
+    return read_source(genotypes, replace(reading, absent=absent.words_for(reading, [False, True])[1]))
+
+
 def fit(cohort: View, batch: Source, reading: Reading) -> Source:
     """A batch that differs is aligned if `reading` says so, and else refused.
 
@@ -40,6 +47,7 @@ def fit(cohort: View, batch: Source, reading: Reading) -> Source:
     except Refused:
         if not reading.align:
             raise
+    cohort = absent.declare(cohort, absent.words_for(reading, [False, True])[0])
     matched, batch = pair(cohort, batch, reading, a_is_fixed=True)
     if not (isinstance(matched, View) and (lacking := cohort.markers - matched.markers)):
         return batch
@@ -59,7 +67,8 @@ def fit(cohort: View, batch: Source, reading: Reading) -> Source:
         read=lambda lo, hi: spread.read(lo, hi) | gaps,
         labels=replace(batch.labels, markers=cohort.labels.markers),
     )
-    return whole.after(APPEND, cohort.origin, {"markers_without_calls": lacking})
+    unlisted = matched.steps[-1].counts.get("dropped_unshared", 0)
+    return whole.after(APPEND, cohort.origin, {WITHOUT_CALLS: lacking, UNKNOWN_SITES: unlisted})
 
 
 def stacked(parts: Sequence[Source]) -> Source:
@@ -83,30 +92,33 @@ def read_grown(
     reading: Reading,
     recorded: Sequence[Step] = (),
     only_batches: Collection[str] = (),
+    words: Sequence[str | None] = (),
 ) -> Source:
     """What uploading and appending these has made. Its samples and calls are yet to be filtered.
 
     But a part gets those filters that the cohort's `recorded` steps show it to have had by itself.
+    `words` are those of --absent for the first upload and for each batch.
     """
+    words = words or [reading.absent] * (1 + len(batches))
     appends = [at for at, each in enumerate(recorded) if each.step == APPEND]
     for count in reversed(range(1, len(appends))):
         since = appends[count - 1] + 1
         if _DROPS.keys() & {each.step for each in recorded[since : appends[count]]}:  # it was filtered midway
-            first = read_grown(first, batches[:count], reading, recorded[: appends[count]], only_batches)
-            batches, recorded = batches[count:], recorded[since:]
+            early = recorded[: appends[count]]
+            first = read_grown(first, batches[:count], reading, early, only_batches, words)
+            batches, recorded, words = batches[count:], recorded[since:], [None, *words[1 + count :]]
             break
     own = _own_filters(recorded) + [set()] * (1 + len(batches))
     of_first, *of_batches = (_without(reading, _DROPS.keys() - each) for each in own)
-    old = read_source(first, replace(_without(of_first, only_batches), align=False))
+    old = read_source(first, replace(_without(of_first, only_batches), align=False, absent=words[0]))
     described: dict[str, Any] = {name: getattr(old, name) for name in ("name", "labels", "report", "steps")}
     cohort = View.of(_AllSamples(old), np.arange(old.samples), **described)
-    parts = [
-        old,
-        *(
-            fit(cohort, read_source(batch, each), each)
-            for batch, each in zip(batches, of_batches, strict=False)
-        ),
-    ]
+    # The appends were accepted, so the cohort kept to its own markers whatever its word is.
+    cohort = absent.declare(cohort, "missing")
+    parts = [old]
+    for batch, each, word in zip(batches, of_batches, words[1:], strict=False):
+        own_reading = replace(each, absent=word)
+        parts.append(fit(cohort, read_source(batch, own_reading), own_reading))
     ids = [part.labels for part in parts]
     labels = SourceLabels(
         [iid for own in ids for iid in own.samples or ()] if all(own.samples for own in ids) else None,

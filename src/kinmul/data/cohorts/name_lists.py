@@ -10,12 +10,13 @@ from pathlib import Path
 
 import numpy as np
 
+from kinmul.data.cohorts import batch_notes
 from kinmul.data.cohorts.identity import WRITE_ZERO, RowNumbers, SampleId, match_ids, refuse_possible_rows
 from kinmul.data.cohorts.reading import LISTS, NameList, Names, Reading
 from kinmul.data.cohorts.source import Source
 from kinmul.data.formats import frames
 from kinmul.data.formats.sample_lists import is_value
-from kinmul.data.labels import ABSENT, NO_FAMILY, SourceLabels, Step, label_text
+from kinmul.data.labels import NO_FAMILY, SourceLabels, Step, label_text
 from kinmul.data.panel import bad_file, check_name
 from kinmul.data.text import read_text, split
 from kinmul.errors import Refused
@@ -130,7 +131,10 @@ def refuse_table(listed: NameList, names: Iterable[str], option: str) -> None:
 
 
 def mostly_not_found(sources: Sequence[Source], reading: Reading) -> Iterator[str]:
-    """Notes on lists that hardly fit. One may cover other cohorts too, so as in plink2 none is refused."""
+    """Yields notes on lists that hardly fit, and on a grown cohort's batches.
+
+    A list may cover other cohorts too, so as in plink2 none is refused.
+    """
 
     def last(option: str) -> list[Step]:
         return [[step for step in source.steps if step.step == option][-1] for source in sources]
@@ -157,10 +161,8 @@ def mostly_not_found(sources: Sequence[Source], reading: Reading) -> Iterator[st
         yield from compare("remove", sum(removed), listed)
     if reading.exclude is not None and not any(step.counts for step in last("exclude")):
         yield "--exclude left no marker out. Check that its list names markers as the cohort does."
-    if reading.absent == "ref" and reading.align:
-        filled = any(step.step == ABSENT for source in sources for step in source.steps)
-        if not filled and any("dropped_unshared" in source.report for source in sources):
-            yield "--absent ref added no site, since each cohort has its 0/0 sites, or samples enough."
+    for source in sources:
+        yield from batch_notes.of_grown(source, reading)
 
 
 def refuse_borrowed_lines(keep: Names | NameList | None, a: SourceLabels, b: SourceLabels, name: str) -> None:

@@ -4,7 +4,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.data.cohorts.alignment import FEW
-from kinmul.data.cohorts.variant_sites import Counts, copies
+from kinmul.data.cohorts.frequencies import Counts
 from kinmul.data.packing import MISSING
 from kinmul.errors import Refused
 
@@ -31,6 +31,11 @@ def refuse_opposite_frequencies(a_name: str, b_name: str, a: Counts, b: Counts) 
             "other; take 2 minus the array's genotypes there, or if they are right, call the counted "
             "allele's labels COUNTED, and the other's ALT",
         )
+
+
+def copies(counts: Counts) -> Counts:
+    """Returns how many copies of the counted allele the samples have at each marker."""
+    return counts[:, 1] + 2 * counts[:, 2]
 
 
 def _leanings(counts: Counts) -> tuple[Leanings, Leanings]:

@@ -6,11 +6,11 @@ Products, appends, projections and `verify` all come through here.
 from dataclasses import replace
 
 from kinmul.data.cohorts import absent
+from kinmul.data.cohorts.absent_steps import MEAN_ZEROS, declared_word
 from kinmul.data.cohorts.alignment import match
 from kinmul.data.cohorts.opposite_alleles import refuse_opposite_frequencies
 from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.source import Source
-from kinmul.data.cohorts.variant_sites import predictors
 from kinmul.data.labels import counts_first, normalised
 
 
@@ -22,7 +22,7 @@ def pair(a: Source, b: Source, reading: Reading, *, a_is_fixed: bool = False) ->
     in_doubt = _counted_allele_is_assumed(a, b)
     a, b = match(a, b, align=reading.align, allow_marker_loss=reading.allow_marker_loss, found=found)
     if in_doubt:
-        refuse_opposite_frequencies(a.name, b.name, *(predictors(side).count_codes() for side in (a, b)))
+        refuse_opposite_frequencies(a.name, b.name, a.count_codes(), b.count_codes())
     return a, b
 
 
@@ -31,7 +31,8 @@ def extracting_alike(side: Source, other: Source, reading: Reading) -> Reading |
 
     Callers leave many variants unnamed. With --absent ref, a person would lose those and keep every 0/0.
     """
-    if not (reading.align and reading.absent == "ref" and side.report.get("dropped_not_extracted")):
+    is_filled = reading.align and declared_word(side.steps) in MEAN_ZEROS
+    if not (is_filled and side.report.get("dropped_not_extracted")):
         return None
     left_out = {(normalised(name), at) for name, positions in side.left_out.items() for at in positions}
     own, theirs = ({marker.place for marker in each.labels.markers or ()} for each in (side, other))

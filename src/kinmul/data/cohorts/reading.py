@@ -20,8 +20,8 @@ Location = str | os.PathLike[str]
 Names = Location | Collection[str]  # a file that lists them, or the names themselves
 Chromosomes = str | int | Collection[str | int]
 Missing = Literal["refuse", "pairwise"]
-Absent = Literal["ref", "missing"]
 
+ABSENT_WORDS = ("missing", "ref", "merged")
 LISTS = ("keep", "remove", "extract", "exclude")
 BY_CALLS = {"mind": 1, "geno": 1, "hwe": 1, "maf": 0.5}  # in plink2's order, each with its largest value
 
@@ -56,9 +56,12 @@ class Reading:
     missing: Missing = _option(
         "refuse", '"pairwise" accepts missing calls, and counts over the markers called in both samples.'
     )
-    # Use "ref" for whole genomes. See journal/absent-sites.md.
-    absent: Absent | None = _option(
-        None, 'What a VCF without 0/0 calls means by the sites that it lacks: "ref" or "missing".'
+    # Use it to align cohorts that list different markers. See journal/absent-sites-are-declared.md.
+    absent: str | None = _option(
+        None,
+        'What it means that a cohort does not list a site: "missing" (unknown, as for an array), "ref" (0/0, '
+        'as for the variant sites of whole genomes) or "merged" (0/0, and so is every ./.). For two cohorts, '
+        'give a word for each, as in "missing,ref".',
     )
     # It drops the markers that are not shared. Use it for two different studies.
     align: bool = _option(
@@ -118,17 +121,25 @@ class Reading:
     allow_absent_chunks: bool = _option(False, "Take the chunks that a VCF Zarr folder lacks for 0/0 calls.")
 
     def __post_init__(self) -> None:
-        if self.absent not in (None, *get_args(Absent)):
-            raise Refused("bad-input", f"absent is 'ref' or 'missing', not {self.absent!r}")
+        if len(self.absent_words) > 2 or not set(self.absent_words) <= set(ABSENT_WORDS):
+            raise Refused(
+                "bad-input",
+                "--absent takes missing, ref or merged, or one of those for each of two cohorts, as in "
+                f'"missing,ref", and not {self.absent!r}',
+            )
         for option, most in BY_CALLS.items():
             value = getattr(self, option)
             if value is not None and not (isinstance(value, Real) and 0 <= float(value) <= most):
                 raise Refused("bad-input", f"--{option} is a share from 0 to {most}, not {value!r}")
 
     @property
+    def absent_words(self) -> list[str]:
+        return [] if self.absent is None else str(self.absent).split(",")
+
+    @property
     def filters(self) -> bool:
         """Whether any option could change a stored cohort."""
-        choices = (getattr(self, option) for option in (*LISTS, *BY_CALLS, "chr"))
+        choices = (getattr(self, option) for option in (*LISTS, *BY_CALLS, "chr", "absent"))
         return self.align or self.autosomes or self.autosomes_if_known or any(c is not None for c in choices)
 
     @property
@@ -176,7 +187,7 @@ class Filters(TypedDict, total=False):
 class ReadingOptions(Filters, total=False):
     """The keywords of every function that reads files."""
 
-    absent: Absent | None
+    absent: str | None
     hard_calls: bool
     drop_unusable: bool
     allow_duplicate_ids: bool

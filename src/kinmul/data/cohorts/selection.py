@@ -15,9 +15,9 @@ from kinmul.data.cohorts import duplicates
 from kinmul.data.cohorts.chromosomes import Choice
 from kinmul.data.cohorts.file_counts import FileCounts
 from kinmul.data.cohorts.files import can_be_reread, open_panel
+from kinmul.data.cohorts.gvcf_blocks import Survey
 from kinmul.data.cohorts.name_lists import find_samples, listed_in, marker_names, refuse_table
 from kinmul.data.cohorts.reading import LISTS, Reading
-from kinmul.data.cohorts.variant_sites import Survey
 from kinmul.data.cohorts.view import Numbers
 from kinmul.data.formats import bed_bands
 from kinmul.data.labels import DECLARED, Marker, SourceLabels, Step, bare_name, is_autosome

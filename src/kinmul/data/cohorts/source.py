@@ -157,7 +157,8 @@ def refuse_missing(name: str, count: int, first: str) -> Refused:
     return Refused(
         "bad-input",
         f"{name} has {count:,} missing calls, the first at {first}; impute them, drop their markers with "
-        "--geno 0, or pass --missing pairwise to count over the markers called in both samples",
+        "--geno 0, or pass --missing pairwise to count over the markers called in both samples (but if they "
+        "stand for 0/0, as after `bcftools merge` of files with only variant sites, pass --absent merged)",
     )
 
 

@@ -42,7 +42,8 @@ def read_source(genotypes: Genotypes, reading: Reading) -> Source:
     to its end here, into a scratch file. A Source was checked when it was opened, and is not checked again.
     """
     if isinstance(genotypes, Source):
-        return filter_by_calls([_select(genotypes, reading)], reading)[0]
+        declared = absent.declare(_select(genotypes, reading), *absent.words_for(reading, [True]))
+        return filter_by_calls([declared], reading)[0]
     given = genotypes if isinstance(genotypes, list | tuple) else [genotypes]
     locations = [location for location in given if isinstance(location, str | os.PathLike)]
     if locations and len(locations) == len(given):

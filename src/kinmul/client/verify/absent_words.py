@@ -1,0 +1,83 @@
+"""Finds the words of --absent with which `verify` reads each file.
+
+A stored cohort and each of its batches may have had a word of its own, so the result's provenance supplies
+them. It is read by what was filled in, which also serves for results of versions that guessed.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from kinmul.data.cohorts import absent
+from kinmul.data.cohorts.absent_steps import (
+    ADDED_SITES,
+    FILLED_CALLS,
+    FILLED_SITES,
+    declared_word,
+    has_gaps_by_guess,
+    was_filled_by_guess,
+)
+from kinmul.data.cohorts.reading import Reading
+from kinmul.data.labels import ABSENT, APPEND, Step
+
+
+@dataclass(frozen=True)
+class Words:
+    on_reading: list[str | None]  # for A, and for B if there is one
+    of_batches: list[str | None]
+    on_aligning: str | None  # as --absent takes it. It may override the word that a cohort was stored with
+    caveats: tuple[str, ...] = ()
+
+
+def choose(recorded: Sequence[Sequence[Step]], reading: Reading, cohorts: int, batches: int) -> Words:
+    """Returns the provenance's words, unless the user has given one that contradicts them."""
+    given, found = reading.absent_words, _from_steps(recorded, cohorts, batches)
+    if any(recorded) and _agree(given, found, cohorts):
+        return found
+    if cohorts == 1 and batches:  # as in the command that appended them
+        first, of_batch = absent.words_for(reading, [False, True])
+        return Words([first], [of_batch] * batches, None)
+    words = absent.words_for(reading, [True] * cohorts)
+    return Words(words, [words[0]] * batches, reading.absent)
+
+
+def _agree(given: list[str], found: Words, cohorts: int) -> bool:
+    last = (found.on_aligning or "missing,missing").split(",")
+    fitting = [{first or "missing", final} for first, final in zip(found.on_reading, last, strict=False)]
+    of_batches = {word or "missing" for word in found.of_batches}
+    if cohorts == 1 and of_batches:
+        fitting = [fitting[0] | {"missing"}, of_batches]
+    if len(given) == 2:
+        return len(fitting) == 2 and all(word in own for word, own in zip(given, fitting, strict=True))
+    return set(given) <= of_batches.union(*fitting)
+
+
+def _from_steps(recorded: Sequence[Sequence[Step]], cohorts: int, batches: int) -> Words:
+    on_reading, on_aligning, guessed = [], [], False
+    for steps, others in list(zip(recorded, reversed(recorded), strict=True))[:cohorts]:
+        filled = {what for step in steps if step.step in (ABSENT, ADDED_SITES) for what in step.counts}
+        is_aligned = any(step.step == "align" for step in steps)
+        word = _word(filled, is_needed=is_aligned or declared_word(steps) is not None)
+        on_reading.append(word)
+        on_aligning.append("missing" if is_aligned and FILLED_SITES not in filled else word)
+        of_other = next((step.counts for step in reversed(others) if step.step == "align"), {})
+        lacked = "dropped_unshared" in of_other
+        guessed |= was_filled_by_guess(steps) or (is_aligned and lacked and not declared_word(steps))
+    appends = [step for step in recorded[0] if step.step == APPEND]
+    guessed |= any(map(has_gaps_by_guess, appends))
+    # A batch's step does not keep the word `missing`, and that word changes no call.
+    of_batches = [_word(set(step.counts), is_needed=True) for step in appends] + ["missing"] * batches
+    words = ",".join(word or "missing" for word in on_aligning) if any(on_aligning) else None
+    caveat = (
+        "Nobody declared what the sites mean that a file does not list, so they were read as they were for "
+        "the result. If a file has only variant sites, or was filtered, compute it again with --absent."
+    )
+    return Words(on_reading, of_batches[:batches], words, (caveat,) if guessed else ())
+
+
+def _word(counts: set[str], *, is_needed: bool) -> str | None:
+    """Returns the word that has the effect which these counts show."""
+    if FILLED_CALLS in counts:
+        return "merged"
+    if FILLED_SITES in counts:
+        return "ref"
+    return "missing" if is_needed else None

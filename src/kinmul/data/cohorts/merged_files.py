@@ -1,0 +1,183 @@
+"""Tells whether a cohort's ./. calls seem to stand for 0/0, as `bcftools merge` writes them.
+
+These statistics only ever lead to a refusal, which --absent answers. None depends on the order of the
+samples. journal/absent-sites.md has the measurements behind the thresholds.
+"""
+
+import math
+from collections.abc import Iterable, Iterator
+from dataclasses import replace
+from itertools import islice
+
+import numpy as np
+from numpy.typing import NDArray
+
+from kinmul.data.cohorts.alignment import FEW
+from kinmul.data.cohorts.opposite_alleles import copies
+from kinmul.data.cohorts.source import Source
+from kinmul.data.cohorts.view import View
+from kinmul.data.endings import FROM_CALLERS
+from kinmul.data.labels import SourceLabels
+from kinmul.data.packing import MISSING, count_by_sample
+from kinmul.data.tallies import HETS, MISSED, SKIPPED, WEIGHED
+
+_MANY_GAPS = 0.05  # of a sample's calls. A sample with fewer is not judged
+_EVIDENCE = 20  # calls or sites, below which a lack of 0/0 may be chance
+_AMPLE_EVIDENCE = 100  # for one sample among many that could be unlucky, or for a rough prediction
+_STRAY = 0.05  # 0/0 calls for each 0/1 call. Splitting multi-allelic sites makes a few
+_JUDGED_SINGLY = 3  # samples with many gaps. So few hardly predict each other's 0/0 calls
+_CHANCE = 3  # deviations, by which a count of heterozygous calls may stray
+_LARGEST_GROUP = 100  # samples of one joint file. A larger one lacks too few sites to be recognised
+_NEIGHBOURS = 512  # samples with about as many gaps, among which a sample's group is looked for
+_TRIES = 12  # groups, after which a cohort in which none has shown anything is passed
+_MANY = 500  # samples. Among more, groups are looked for only in a variant caller's file
+
+Counts = NDArray[np.int64]  # (markers or samples, 4): of calls with 0, 1 and 2 copies, and of missing calls
+
+
+def is_from_caller(source: Source) -> bool:
+    return any(name.endswith(FROM_CALLERS) for name in source.files)
+
+
+def seems_merged(source: Source) -> bool:
+    """Judges the samples that have many gaps, first by themselves and then in groups with the same gaps."""
+    source = replace(source, labels=SourceLabels())
+    if isinstance(source, View):  # which can be counted, but not read sample by sample
+        by_marker = source.count_codes()
+        if _have_no_zeros(by_marker.sum(axis=0), _EVIDENCE) or _gaps_replace_zeros(by_marker):
+            return True
+        if source.samples > FEW:
+            return _has_merged_group(source, np.arange(source.samples))
+        by_sample = np.array([_count(source, [row]).sum(axis=0) for row in range(source.samples)])
+    else:
+        by_sample = np.concatenate(list(source.each_chunk(count_by_sample, source.spans())))
+    rows = np.flatnonzero(by_sample[:, MISSING] >= _MANY_GAPS * source.markers)
+    return len(rows) > 0 and (
+        _have_no_zeros(by_sample.sum(axis=0), _EVIDENCE)
+        or _have_no_zeros(by_sample[rows])
+        or _has_only_rejected_zeros(source, by_sample)
+        or _has_merged_group(source, rows)
+    )
+
+
+def _count(source: Source, rows: Iterable[int]) -> Counts:
+    return source.take_samples(sorted(rows)).count_codes()
+
+
+def _have_no_zeros(counts: Counts, evidence: int = _AMPLE_EVIDENCE) -> bool:
+    """Whether any of these counts has next to no 0/0 calls, beside at least `evidence` other calls."""
+    zeros, ones, twos, _ = counts.T
+    # The 1/1 calls allow no stray 0/0, because most calls are 1/1 if the common allele is counted.
+    return bool(((ones + twos >= evidence) & (zeros <= _STRAY * ones)).any())
+
+
+def _has_only_rejected_zeros(source: Source, by_sample: Counts) -> bool:
+    """Whether some samples have ./. for 0/0, although their caller wrote its rejected candidates as 0/0."""
+    zeros, ones, twos, gaps = by_sample.T
+    rows = np.flatnonzero(zeros < np.minimum(gaps, ones + twos)).tolist()
+    if not rows:
+        return False
+    if _gaps_replace_zeros(_count(source, rows)):
+        return True
+    if len(rows) > _JUDGED_SINGLY:
+        return False
+    everybody, singles = source.count_codes(), (_count(source, [row]) for row in rows)
+    return any(_is_never_zero_beside_carriers(own, everybody - own) for own in singles)
+
+
+def _gaps_replace_zeros(by_marker: Counts) -> bool:
+    """Whether most of the 0/0 calls that the carriers predict are lacking, with missing calls in their place.
+
+    By Hardy-Weinberg, h heterozygotes and t homozygotes go with at least h(h - 1) / 4(t + 1) calls of 0/0, on
+    average. Inbreeding and a mix of populations only add to those. Relatives can have fewer, so the gaps
+    must also be rarer beside a 1/1 call than beside a 0/1 call, as 0/0 is and failed calls are not.
+    """
+    zeros, ones, twos, missing = by_marker[by_marker[:, 1] > 1].T
+    expected = (ones * (ones - 1) / (4 * (twos + 1))).sum()
+    if not (expected >= _AMPLE_EVIDENCE and 2 * zeros.sum() < expected < 2 * missing.sum()):
+        return False
+    if (calls := by_marker[:, 1:3].sum(axis=0)).min() < _AMPLE_EVIDENCE:
+        return False
+    beside_one, beside_two = by_marker[:, MISSING].astype(float) @ by_marker[:, 1:3] / calls
+    return bool(beside_two < 0.9 * beside_one)
+
+
+def _is_never_zero_beside_carriers(own: Counts, others: Counts) -> bool:
+    """Whether one sample has next to no 0/0 calls where others have a variant, and is no copy of them."""
+    carried = copies(others) > 0
+    own, others = own[carried], others[carried]
+    differs = (own[:, 2] * (others[:, 1] > 0)).sum() > _STRAY * own[:, 2].sum()
+    return bool(differs and _have_no_zeros(own.sum(axis=0)))
+
+
+def _has_merged_group(source: Source, rows: NDArray[np.int64]) -> bool:
+    """Whether some of these samples came from a joint file, such as a family's, of only variant sites.
+
+    Its members have 0/0 calls beside each other's variants. Elsewhere all of them have ./. together.
+    """
+    if source.samples > _MANY and not is_from_caller(source):
+        return False
+    for members in islice(_groups(source, rows), _TRIES):
+        if 1 < len(members) <= min(_LARGEST_GROUP, source.samples - 1):
+            by_marker = _count(source, members)
+            zeros, gaps = (np.count_nonzero(by_marker[:, code] == len(members)) for code in (0, MISSING))
+            if 10 * zeros < gaps and _lacks_sites_without_carriers(by_marker, len(members)):
+                return True
+    return False
+
+
+def _groups(source: Source, rows: NDArray[np.int64]) -> Iterator[list[int]]:
+    """Yields sets of samples that have nearly the same gaps, beginning with those that have the most.
+
+    The samples are sorted by what their calls are, so their order in the file does not matter.
+    """
+    [tally] = source.take_samples(rows.tolist()).tally(np.arange(source.markers)[None])
+    order = np.lexsort((tally[:, HETS], tally[:, WEIGHED], -tally[:, MISSED]))
+    gaps = dict(zip(rows[order].tolist(), tally[order, MISSED].tolist(), strict=True))
+    left = [row for row, count in gaps.items() if count >= max(_EVIDENCE, _MANY_GAPS * source.markers)]
+    while left:
+        first, near = left[0], np.sort(left[:_NEIGHBOURS])
+        at_her_gaps = np.where(_count(source, [first])[:, MISSING], 0, SKIPPED)
+        shared = source.take_samples(near.tolist()).tally(at_her_gaps[None])[0, :, MISSED]
+        # Samples of one file differ only in their failed calls, of which there may be few or many.
+        differing = gaps[first] + np.array([gaps[row] for row in near.tolist()]) - 2 * shared
+        close, wide = (
+            near[differing <= min(0.6 * gaps[first], share * (source.markers - gaps[first]))].tolist()
+            for share in (0.15, 0.35)
+        )
+        yield from [close] if close == wide else [close, wide]
+        left = np.setdiff1d(left, close, assume_unique=True).tolist()
+
+
+def _lacks_sites_without_carriers(by_marker: Counts, samples: int) -> bool:
+    """Whether a group has ten times fewer sites without a carrier than its rare variants imply.
+
+    Sites with one copy of the counted allele imply sites with none: about once² / (2 twice), by Chao's
+    estimator. An array of common markers implies hardly any.
+    """
+    by_marker = by_marker[by_marker[:, :MISSING].any(axis=1)]
+    counted = copies(by_marker)
+    heterozygous = int(by_marker[:, 1].sum())
+    predicted = float((counted * (1 - counted / (2 * by_marker[:, :MISSING].sum(axis=1)))).sum())
+    is_inbred = 2 * heterozygous < predicted
+    # How often the samples repeat each of their founders' haplotypes. With h haplotypes, their own
+    # frequencies predict 1/h fewer heterozygous calls than they have. An inbred line has one haplotype twice.
+    repeats = 2.0 if is_inbred else 1.0
+    if heterozygous and not is_inbred:
+        repeats = max(1, 2 * samples * (1 - predicted / heterozygous - _CHANCE / math.sqrt(heterozygous)))
+
+    def sites_by_haplotypes(repeats: float) -> list[int]:
+        """How many sites have the allele in no, one and two of the founders' haplotypes."""
+        haplotypes = np.where(counted, np.maximum(1, np.rint(counted / repeats)), 0)
+        return [int(np.count_nonzero(haplotypes == count)) for count in range(3)]
+
+    def lacks(repeats: float) -> bool:
+        never, once, twice = sites_by_haplotypes(repeats)
+        expected = min(once, once**2 / (2 * twice + 2))  # the cap is for crosses, which have few homozygotes
+        # By Good and Turing's estimator, an outsider has as many variants there as these have alone.
+        matters = samples <= FEW or once * repeats > 0.01 * (predicted if is_inbred else heterozygous)
+        return matters and expected >= _EVIDENCE and 10 * never < expected
+
+    # A backcross has no variant in two of its founders' haplotypes, and a family of people has many.
+    _, once, twice = sites_by_haplotypes(repeats)
+    return lacks(1) or (twice > _STRAY * once and lacks(repeats))
