@@ -1,5 +1,7 @@
 # Files that list only variant sites
 
+The guessing that this entry describes has been deleted, with most of the tests that it and its bugs name. See [Absent sites are declared](absent-sites-are-declared.md).
+
 ## The problem
 
 A variant caller writes no line where its samples are all 0/0. `--align` dropped those sites as unshared, so the sites that were left depended on

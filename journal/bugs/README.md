@@ -8,11 +8,8 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | | bug | found by |
 | --- | --- | --- |
 | N1926 | [`project` places samples too near to zero if the training set lacked their markers](N1926-project-counts-markers-without-a-loading.md) | simulation |
-| N1603 | [`--align` refuses PLINK 1's file of a typed family if all its markers are very common](N1603-plink-1s-family-at-very-common-markers.md) | a testing model |
 | N1621 | [PC-Relate can distort the kinships of a few better typed people if a cohort's arrays share under 1,600 common markers](N1621-arrays-that-share-few-markers.md) | simulation |
-| N1607 | [Part of a joint file still passes `--align` beside a single inbred line, so NSNP is too low and kinship is off](N1607-part-of-a-joint-file-beside-one-line.md) | simulation |
 | N1625 | [Default PC-Relate can find components of noise in a minority that is both very diverse and inbred](N1625-a-diverse-and-inbred-minority.md) | a testing model |
-| N1609 | [`--absent ref` fills the sites that a filter removed from one person's VCF, or a light one from a few people's, and kinship is too low](N1609-some-filters-leave-no-trace.md) | a testing model |
 | N1626 | [Default PC-Relate can take a few admixed strangers for relatives](N1626-a-few-admixed-people-get-no-component.md) | a testing model |
 | N1132 | [Small jobs can wait behind larger ones, after 50,000 jobs beside one long job or behind a job that far outlasts its forecast](N1132-small-jobs-can-wait-behind-larger-ones.md) | a reviewing model |
 | N1138 | [A job waits until something is deleted if later uploads take its room](N1138-a-job-waits-for-room-until-something-is-deleted.md) | a reviewing model |
@@ -30,6 +27,12 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
+| N1800 | [A merge of families passes for a whole file once its samples are sorted](N1800-sorted-samples-hide-a-merge.md) | a reviewing model |
+| N1801 | [A panel is judged by its first 2,048 samples](N1801-a-panel-is-judged-by-its-first-samples.md) | a reviewing model |
+| N1802 | [`cohorts append --align` does not say what it lost, nor a filter that it dropped a whole batch](N1802-an-append-hides-what-it-lost.md) | a testing model |
+| N1603 | [`--align` refuses PLINK 1's file of a typed family if all its markers are very common](N1603-plink-1s-family-at-very-common-markers.md) | a testing model |
+| N1607 | [Part of a joint file still passes `--align` beside a single inbred line, so NSNP is too low and kinship is off](N1607-part-of-a-joint-file-beside-one-line.md) | simulation |
+| N1609 | [`--absent ref` fills the sites that a filter removed from one person's VCF, or a light one from a few people's, and kinship is too low](N1609-some-filters-leave-no-trace.md) | a testing model |
 | N1662 | [An old ledger can answer if a witness went back with it and two others are away](N1662-a-witness-goes-back-with-the-ledger.md) | a testing model |
 | N1663 | [A read's audit entry can be lost unnoticed if the store and most witnesses were away](N1663-a-read-without-any-witness.md) | a reviewing model |
 | N1840 | [A listed standby makes an operator's ledger "a copy"](N1840-a-listed-standby-makes-a-copy.md) | a testing model |
