@@ -37,7 +37,8 @@ TABLE = matrices.product(A, B)
 
 @pytest.fixture(scope="module")
 def cluster() -> Iterator[Cluster]:
-    with running(workers=3, settings={"policy.archive_backlog_bytes": 1000}) as started:
+    """Of four witnesses, three can confirm a change while the store is down."""
+    with running(workers=4, settings={"policy.archive_backlog_bytes": 1000}) as started:
         yield started
 
 
