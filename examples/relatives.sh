@@ -9,10 +9,9 @@ plink2 --vcf "$vcf" --autosome --max-alleles 2 --snps-only --set-all-var-ids '@:
     --maf 0.01 --geno 0.05 --make-bed --out "$out"
 plink2 --bfile "$out" --indep-pairwise 200kb 0.3 --out "$out"
 
-# 2. Contaminated samples are too heterozygous, and would seem related to everybody. Look at $out.het too.
+# 2. Contaminated samples are too heterozygous, and would seem related to everybody. Look at the list.
 kinmul qc "$out.bed" --extract "$out.prune.in" -o "$out"
-awk -F '\t' 'NR == 1 || $NF < -0.2 { print $1 "\t" $2 }' "$out.het" > "$out.contaminated"
-set -- "$out.bed" --extract "$out.prune.in" --remove "$out.contaminated" --mind 0.05 --missing pairwise
+set -- "$out.bed" --extract "$out.prune.in" --remove "$out.het.outliers" --mind 0.05 --missing pairwise
 
 # 3. KING, an unrelated training set, principal components, and PC-Relate.
 kinmul kinship "$@" --method pc-relate --min 0.0442 -o "$out.kin0" --unrelated "$out.unrelated"

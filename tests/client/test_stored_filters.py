@@ -101,7 +101,7 @@ def test_quality_control_of_a_colleagues_cohort_is_that_of_its_files_and_no_geno
     options = {"remove": ["s3"], "mind": 0.05, "geno": 0.04, "hwe": 0.01}
     ours = kinmul.qc(cohort.id, bob, **options).save(tmp_path / "stored")
     theirs = kinmul.qc(path, **options).save(tmp_path / "files")
-    assert len(ours) == 7 and [each.read_text() for each in ours[:-1]] == [
+    assert len(ours) == 8 and [each.read_text() for each in ours[:-1]] == [
         each.read_text() for each in theirs[:-1]
     ]
     assert cohort.info.digest in ours[-1].read_text()

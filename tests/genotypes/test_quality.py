@@ -145,7 +145,8 @@ def test_an_array_and_the_summary():
     assert np.allclose(quality.afreq["ALT_FREQS"], np.ma.masked_less(calls, 0).mean(axis=0) / 2)
     assert quality.hardy_x is None and len(quality.hardy) == len(quality.vmiss) == 3000
     assert "Samples that lack over 5% of their calls: 1." in quality.summary()
-    assert f"(1 with F below -0.15): 17 ({quality.het['F'][17]:.2f})." in quality.summary()
+    assert list(quality.het_outliers["IID"]) == ["17"]
+    assert f"explain (1): 17 (F {quality.het_outliers['F'][0]:.2f})." in quality.summary()
 
 
 @pytest.mark.parametrize(

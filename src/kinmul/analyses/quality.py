@@ -5,6 +5,7 @@ As in plink2, each is made at its own place among the filters, so that it shows 
     the filters by labels, --mind, (.smiss, .vmiss, .afreq), --geno, (.hardy), --hwe, --maf, (.het)
 """
 
+from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from operator import itemgetter
 from typing import Any
@@ -12,6 +13,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from kinmul.analyses.outliers import heterozygous_outliers
 from kinmul.data.cohorts.chromosomes import AUTOSOME, MT, Kinds, X, Y, kinds_of, plink_names, require_human
 from kinmul.data.cohorts.frequencies import (
     Counts,
@@ -25,7 +27,7 @@ from kinmul.data.cohorts.frequencies import (
 from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.source import Source
 from kinmul.data.hardy import Floats
-from kinmul.data.labels import MALES, UNKNOWN_ALLELE, Marker, Step, counts_first
+from kinmul.data.labels import MALES, UNKNOWN_ALLELE, Marker, Step, counts_first, is_haploid
 from kinmul.data.packing import MISSING
 from kinmul.data.report_lines import Report
 from kinmul.data.tallies import HETS, MISSED, SKIPPED, WEIGHED, WEIGHT_BITS
@@ -44,7 +46,8 @@ def examine(source: Source, reading: Reading, *, all_chromosomes: bool) -> Findi
     """`source` has been filtered by its labels, and not yet by its calls."""
     if not all_chromosomes:
         require_human(source)
-    kinds = np.full(source.markers, AUTOSOME) if all_chromosomes else kinds_of(source)
+    haploid = is_haploid(source.steps)
+    kinds = np.full(source.markers, AUTOSOME) if all_chromosomes and not haploid else kinds_of(source)
     (source,) = filter_by_calls([source], reading.by_calls("mind"), kinds)
     counts, males = source.count_codes(), among(source, MALES)
     founders = Equilibrium([source], kinds, reading, counts)
@@ -60,6 +63,12 @@ def examine(source: Source, reading: Reading, *, all_chromosomes: bool) -> Findi
         "afreq": markers | {"ALT_FREQS": frequency, "OBS_CT": alleles},
         "hardy": _hardy(markers, founders, tested & founders.on_autosomes),
     }
+    if haploid:
+        del reports["het"], reports["hardy"]
+    else:
+        rows, columns = heterozygous_outliers(source, counts, kept & (kinds == AUTOSOME))
+        ids = {name: [each[row] for row in rows] for name, each in _ids(source).items()}
+        reports["het.outliers"] = {**ids, **columns}
     if (tested & founders.on_x).any():
         reports["hardy.x"] = _hardy_on_x(markers, founders, tested & founders.on_x)
     done = source.steps + tuple(step._replace(samples=source.samples) for step in steps)
@@ -83,10 +92,7 @@ def _of_samples(
     missed = of_varying[:, MISSED] + of_others[:, MISSED] + males * on_y[:, MISSED]
     called = varying.sum() - of_varying[:, MISSED]
     expected_hets = np.where(called, heterozygosity[varying].sum() - of_varying[:, WEIGHED] * _UNIT, 0)
-    ids: Report = {"FID": source.labels.families} if source.labels.families else {}
-    ids["IID"] = source.labels.samples or list(map(str, range(source.samples)))
-    if source.labels.sids and len(set(ids["IID"])) < source.samples:
-        ids["SID"] = source.labels.sids
+    ids: Report = {**_ids(source)}
     return {
         "smiss": ids | _missing(missed, source.markers - ~males * (kinds == Y).sum()),
         "het": ids
@@ -97,6 +103,15 @@ def _of_samples(
             "F": _share(expected_hets - of_varying[:, HETS], expected_hets),
         },
     }
+
+
+def _ids(source: Source) -> dict[str, Sequence[str]]:
+    """The columns that name the samples in a report."""
+    ids = {"FID": source.labels.families} if source.labels.families else {}
+    ids["IID"] = source.labels.samples or list(map(str, range(source.samples)))
+    if source.labels.sids and len(set(ids["IID"])) < source.samples:
+        ids["SID"] = source.labels.sids
+    return ids
 
 
 def _missing(missed: Counts, expected: Counts) -> Report:
@@ -177,6 +192,11 @@ def _share(part: NDArray[Any], whole: NDArray[Any]) -> Floats:
 
 
 def _notes(source: Source, reading: Reading, kinds: Kinds, founders: Equilibrium) -> list[str]:
+    if is_haploid(source.steps):
+        return [
+            f"{source.name} is declared haploid. So, as in plink2, it has no report of heterozygosity or of "
+            "Hardy-Weinberg equilibrium, and --hwe drops nothing."
+        ]
     notes, on_y, on_x = [], (kinds == Y).any(), (kinds == X).any()
     sexed = among(source, "MmFf").any()
     if (on_x or on_y) and not sexed:

@@ -14,7 +14,10 @@ from kinmul.data.cohorts.reading import Reading
 
 _FILES = typer.Argument(help="A genotype file, one for each chromosome, or a stored cohort.")
 _OUT = typer.Option(
-    "--out", "-o", metavar="PREFIX", help="Write PREFIX.smiss, .vmiss, .het, .afreq and .hardy."
+    "--out",
+    "-o",
+    metavar="PREFIX",
+    help="Write PREFIX.smiss, .vmiss, .het, .het.outliers, .afreq and .hardy.",
 )
 _ALL = typer.Option("--all-chromosomes", help="Take every chromosome for an autosome.")
 

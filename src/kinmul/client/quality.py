@@ -27,12 +27,9 @@ if TYPE_CHECKING:
     from kinmul.client.cohorts.inputs import Input
     from kinmul.client.connection import Client
 
-ENDINGS = ("smiss", "vmiss", "het", "afreq", "hardy", "hardy.x", "qc.json")
+ENDINGS = ("smiss", "vmiss", "het", "het.outliers", "afreq", "hardy", "hardy.x", "qc.json")
 _NAMED = 10  # samples in a sentence
 _OFTEN_MISSING = 0.05
-# A sample stands out if its F is this many robust standard deviations below the median, and also below what
-# parents from two continents would give it. journal/quality-control.md has the figures.
-_FAR, _ADMIXED = 5, -0.15
 
 
 class Quality:
@@ -59,6 +56,14 @@ class Quality:
     def het(self) -> "pandas.DataFrame":
         """Each sample's observed and expected homozygous calls on the autosomes, and its inbreeding F."""
         return self._frame("het")
+
+    @property
+    def het_outliers(self) -> "pandas.DataFrame":
+        """The samples that are more heterozygous than ancestry explains, as contaminated ones are.
+
+        It has the columns of `het`, counted at the markers that say least about ancestry.
+        """
+        return self._frame("het.outliers")
 
     @property
     def afreq(self) -> "pandas.DataFrame":
@@ -93,18 +98,15 @@ class Quality:
                 lines.append(
                     f"{what} that lack over {_OFTEN_MISSING:.0%} of their calls: {count:,}. See --{option}."
                 )
-        inbreeding = np.asarray(found["het"]["F"])
-        if len(known := inbreeding[~np.isnan(inbreeding)]) >= 50:  # with fewer, frequencies are too rough
-            middle = float(np.median(known))
-            least = min(_ADMIXED, middle - _FAR * 1.4826 * float(np.median(np.abs(known - middle))))
-            if len(rows := np.flatnonzero(inbreeding < least)):
-                worst = rows[np.argsort(inbreeding[rows])][:_NAMED]
-                named = ", ".join(f"{found['het']['IID'][row]} ({inbreeding[row]:.2f})" for row in worst)
-                more = ", …" * (len(rows) > _NAMED)
-                lines.append(
-                    "Samples that are far more heterozygous than the rest, as if contaminated "
-                    f"({len(rows):,} with F below {least:.2f}): {named}{more}. See --remove."
-                )
+        outliers = found.get("het.outliers", {"IID": [], "F": []})
+        if count := len(outliers["IID"]):
+            worst = zip(outliers["IID"][:_NAMED], outliers["F"], strict=False)
+            named = ", ".join(f"{iid} (F {f:.2f})" for iid, f in worst) + ", …" * (count > _NAMED)
+            lines.append(
+                f"Samples that are more heterozygous than the cohort's ancestries explain ({count:,}): "
+                f"{named}. They are probably contaminated, unless they are hybrids of inbred lines or of "
+                "populations that the cohort lacks. --remove takes the .het.outliers file, which lists them."
+            )
         return "\n".join(lines)
 
     def save(self, prefix: str | os.PathLike[str]) -> list[Path]:
@@ -117,8 +119,8 @@ class Quality:
         written = {ending: path for ending, path in paths.items() if ending in self._findings.reports}
 
         def remove_stale() -> None:
-            if "hardy.x" not in written:
-                paths["hardy.x"].unlink(missing_ok=True)
+            for ending in paths.keys() - {*written, "qc.json"}:
+                paths[ending].unlink(missing_ok=True)
 
         with together(*written.values(), paths["qc.json"], finish=remove_stale) as (*drafts, notes):
             for ending, draft in zip(written, drafts, strict=True):
@@ -130,6 +132,8 @@ class Quality:
     def _frame(self, ending: str) -> "pandas.DataFrame":
         import pandas
 
+        if ending not in self._findings.reports:
+            raise Refused("bad-input", f"the cohort is declared haploid, so it has no {ending} report")
         return pandas.DataFrame(self._findings.reports[ending])
 
 
