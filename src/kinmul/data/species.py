@@ -165,7 +165,7 @@ def declared_autosomes(path: Path) -> int | None:
     return species.autosomes if species else None
 
 
-def declared_by_all(paths: Iterable[Path]) -> int | None:
+def declared_by_all(paths: Iterable[Path]) -> Declaration | None:
     """The species that a cohort's files declare. Those that declare one must agree."""
     first = None
     for path in paths:
@@ -173,7 +173,7 @@ def declared_by_all(paths: Iterable[Path]) -> int | None:
         if own and first and own != first:
             raise bad_file(path, f"declares {own}, and the files before it {first}")
         first = first or own
-    return first.autosomes if first else None
+    return first
 
 
 def last_autosome(path: Path) -> int:

@@ -20,7 +20,7 @@ from kinmul.data.cohorts.name_lists import find_samples, listed_in, marker_names
 from kinmul.data.cohorts.reading import LISTS, Reading
 from kinmul.data.cohorts.view import Numbers
 from kinmul.data.formats import bed_bands
-from kinmul.data.labels import DECLARED, Marker, SourceLabels, Step, bare_name, is_autosome
+from kinmul.data.labels import Marker, SourceLabels, Step, bare_name, is_autosome
 from kinmul.data.panel import NO_MARKERS, Flaw, Panel, Slab, bad_file, unusable
 from kinmul.data.rows.transposed import Transposed
 from kinmul.data.text import split
@@ -54,7 +54,8 @@ def read_panels(
     paths: Sequence[Path], name: str, reading: Reading
 ) -> tuple[Transposed | bed_bands.Bands | FileView, SourceLabels, list[Step], Mapping[str, Sequence[int]]]:
     """The chosen calls, their labels, the steps that chose them, and the places of the other markers."""
-    selection = Selection(reading, species.declared_by_all(paths))
+    declared = species.declared_by_all(paths)
+    selection = Selection(reading, declared.autosomes if declared else None)
     first = open_panel(paths[0], reading)
     survey = Survey(len(first.samples), paths[0].name)
     with closing(first.slabs), closing(selection.slabs(paths, first, survey)) as slabs:
@@ -80,8 +81,8 @@ def read_panels(
     markers = selection.seen - counts.get("dropped_negative_position", 0)
     read = Step("read", short_name(paths), everybody, markers, counts)
     steps = [read, *(Step(each, None, everybody, markers, {}) for each in survey.findings())]
-    if selection.declared_autosomes:
-        steps.append(Step(DECLARED, selection.declared_autosomes, read.samples, markers, {}))
+    if declared:
+        steps += declared.steps(read.samples, markers)
     steps += selection.steps(read.samples, read.markers)
     return calls, labels, steps, selection.places_left_out
 
