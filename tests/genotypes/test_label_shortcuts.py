@@ -33,7 +33,7 @@ def test_only_a_marker_list_with_the_same_bytes_is_shared(tmp_path):
 
 
 def test_missing_calls_are_counted_once_for_all_threads():
-    source, reads = open_source(np.full((9000, 8), -1)), []
+    source, reads = open_source(np.full((9000, 8), -9)), []
     counted = replace(source, read=lambda *span: reads.append(span) or source.read(*span))
     with ThreadPoolExecutor() as threads:
         tries = [threads.submit(counted.packed, *span) for span in source.spans()]

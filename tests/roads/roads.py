@@ -6,6 +6,7 @@ from functools import cache
 
 import numpy as np
 import pandas as pd
+import pytest
 
 import kinmul
 from tests.genotypes.writers import SUFFIXES, as_plink_1, counting_other_alleles, variant_sites, write
@@ -56,8 +57,23 @@ def numbered_in_python(who):
         kinmul.verify(analysis(Analyses(who, [given], {}, [data], {})), given.parts[0])
 
 
+def centred(who):
+    """A breeder's frames have -1, 0 and 1 for genotypes, and NaN for failed calls."""
+    data, who.in_python = truth.with_failed_calls(_people(who), who.random), True
+    first, batch = (who.genotypes(data.take(rows), ["frame"]) - 1 for rows in (slice(100), slice(100, None)))
+    reading = PAIRWISE | {"minus_one": "genotype"}
+    stored = who.upload(first, **reading)
+    with pytest.raises(kinmul.Refused, match="--minus-one genotype"):
+        who.append(stored, batch, **PAIRWISE)
+    grown = Analyses(who, [who.append(stored, batch, **reading)], PAIRWISE, [data], {})
+    kinmul.verify(getattr(grown, who.picks("grm", "pca"))(), first, batches=[batch], **reading)
+    sides = [data.take(slice(100)), data.take(slice(100, None))]
+    saved = Analyses(who, [stored, Given(batch, [batch])], reading, sides, {}).kinship()
+    kinmul.verify(saved, first, batch, **reading)
+
+
 def contaminated(who):
-    """docs/qc.md removes samples by their lines of a report."""
+    """Samples are removed by their lines of a report, such as those of .het.outliers."""
     data, rows = _people(who).take(columns=slice(200)), who.some(range(truth.PEOPLE), 0.03)
     given = _perhaps_stored(who, who.genotypes(data, SUFFIXES), {})
     lines = who.run("qc", "", [given]).with_suffix(".het").read_text().splitlines()[1:]
@@ -162,7 +178,8 @@ def doubtful(who):
 
 
 ROADS = [
-    *[one_cohort] * 7,
+    *[one_cohort] * 6,
+    centred,
     numbered_in_python,
     contaminated,
     *[two_cohorts] * 4,

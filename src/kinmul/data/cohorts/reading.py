@@ -14,6 +14,7 @@ from functools import wraps
 from numbers import Real
 from typing import Literal, ParamSpec, TypedDict, TypeVar, get_args
 
+from kinmul.data.formats.arrays import MinusOne
 from kinmul.errors import Refused
 
 Location = str | os.PathLike[str]
@@ -62,6 +63,10 @@ class Reading:
         'What it means that a cohort does not list a site: "missing" (unknown, as for an array), "ref" (0/0, '
         'as for the variant sites of whole genomes) or "merged" (0/0, and so is every ./.). For two cohorts, '
         'give a word for each, as in "missing,ref".',
+    )
+    # An array that has -1 and no 2 needs it. See journal/minus-one.md.
+    minus_one: MinusOne | None = _option(
+        None, 'What -1 means in an array: "missing", or "genotype" if genotypes are coded -1, 0 and 1.'
     )
     # It drops the markers that are not shared. Use it for two different studies.
     align: bool = _option(
@@ -127,6 +132,8 @@ class Reading:
                 "--absent takes missing, ref or merged, or one of those for each of two cohorts, as in "
                 f'"missing,ref", and not {self.absent!r}',
             )
+        if self.minus_one not in (None, *get_args(MinusOne)):
+            raise Refused("bad-input", f"minus_one is 'missing' or 'genotype', not {self.minus_one!r}")
         for option, most in BY_CALLS.items():
             value = getattr(self, option)
             if value is not None and not (isinstance(value, Real) and 0 <= float(value) <= most):
@@ -188,6 +195,7 @@ class ReadingOptions(Filters, total=False):
     """The keywords of every function that reads files."""
 
     absent: str | None
+    minus_one: MinusOne | None
     hard_calls: bool
     drop_unusable: bool
     allow_duplicate_ids: bool

@@ -15,7 +15,7 @@ from kinmul.data.cohorts.selection import FileView, Selection, read_panels, shor
 from kinmul.data.cohorts.source import Source
 from kinmul.data.cohorts.view import View
 from kinmul.data.formats import frames, npy
-from kinmul.data.formats.arrays import ArrayRows, Matrix, in_memory
+from kinmul.data.formats.arrays import CENTRED, ArrayRows, Matrix, in_memory, refuse_unclear_minus_one
 from kinmul.data.labels import (
     COUNTS_FIRST,
     SourceLabels,
@@ -74,7 +74,9 @@ def _read_files(paths: list[Path], reading: Reading) -> Source:
     arrays = paths[0].suffix == ".npy"
     versions = Versions([each for path in paths for each in files.parts_of(path)])
     rows, labels, steps, left_out = (
-        (npy.read(paths, name), SourceLabels(), [], {}) if arrays else read_panels(paths, name, reading)
+        (npy.read(paths, name, reading.minus_one), SourceLabels(), [], {})
+        if arrays
+        else read_panels(paths, name, reading)
     )
     versions.refuse_change()
     if quoted := next((each.chromosome for each in labels.markers or () if '"' in each.chromosome), None):
@@ -95,7 +97,7 @@ def _read_files(paths: list[Path], reading: Reading) -> Source:
     if isinstance(rows, FileView):
         return View.of(rows.whole, rows.rows, **described)
     source = Source(samples=rows.samples, markers=rows.markers, read=rows.packed, **described)
-    return _select(source.after("read", short_name(paths), {}), reading) if arrays else source
+    return _select(_after_reading(source, short_name(paths), reading), reading) if arrays else source
 
 
 def _read_array(array: Matrix, reading: Reading) -> Source:
@@ -104,7 +106,9 @@ def _read_array(array: Matrix, reading: Reading) -> Source:
         duplicates.refuse_duplicate_ids(frame.name, frame.labels)
     names = (marker.name for marker in frame.labels.markers or ())
     refuse_control_characters(frame.labels.samples, frame.labels.families, names)
-    rows = ArrayRows(frame.rows, frame.name, transposed=frame.transposed)
+    rows = ArrayRows(
+        frame.rows, frame.name, transposed=frame.transposed, centred=reading.minus_one == "genotype"
+    )
     source = Source(
         name=frame.name,
         samples=rows.samples,
@@ -113,10 +117,19 @@ def _read_array(array: Matrix, reading: Reading) -> Source:
         missing=reading.missing,
         labels=frame.labels,
         axes=frame.axes,
-    ).after("read", frame.name, {})
+    )
+    if reading.minus_one is None:
+        refuse_unclear_minus_one(frame.name, [rows])
+    source = _after_reading(source, frame.name, reading)
     if frame.unnamed_contigs:
         source = source.after(species.UNNAMED_CONTIGS, "variant_contig", {})
     return source.after(COUNTS_FIRST, "COUNTED", {}) if frame.counts_first else source
+
+
+def _after_reading(array: Source, name: str, reading: Reading) -> Source:
+    """Records that an array was read, and how its genotypes were coded."""
+    array = array.after("read", name, {})
+    return array.after(CENTRED, "genotype", {}) if reading.minus_one == "genotype" else array
 
 
 def _select(source: Source, reading: Reading) -> Source:

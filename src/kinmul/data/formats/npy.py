@@ -9,13 +9,13 @@ from numpy.typing import NDArray
 
 from kinmul.arithmetic.kernel import Packed
 from kinmul.data.chunks import row_bytes
-from kinmul.data.formats.arrays import ArrayRows
+from kinmul.data.formats.arrays import ArrayRows, MinusOne, refuse_unclear_minus_one
 from kinmul.data.panel import NO_MARKERS, SLAB_BYTES, Versions, bad_file, slab_markers
 from kinmul.data.rows.transposed import Transposed
 from kinmul.data.threads import in_order, threads_for
 
 
-def read(paths: Sequence[Path], name: str) -> ArrayRows | Transposed:
+def read(paths: Sequence[Path], name: str, minus_one: MinusOne | None) -> ArrayRows | Transposed:
     arrays = [_map(path) for path in paths]
     samples = len(arrays[0])
     for path, array in zip(paths, arrays, strict=True):
@@ -23,12 +23,14 @@ def read(paths: Sequence[Path], name: str) -> ArrayRows | Transposed:
             raise bad_file(path, f"has {len(array):,} samples and {paths[0]} has {samples:,}")
         if paths[1:] and not array.shape[1]:
             raise bad_file(path, NO_MARKERS)
+    if minus_one is None:
+        refuse_unclear_minus_one(name, map(_as_stored, paths))
+    centred = minus_one == "genotype"
     if all(array.flags.c_contiguous for array in arrays):
-        return ArrayRows(
-            _NpyRows(paths, (samples, sum(array.shape[1] for array in arrays))), name, thread_safe=True
-        )
+        shape = samples, sum(array.shape[1] for array in arrays)
+        return ArrayRows(_NpyRows(paths, shape), name, thread_safe=True, centred=centred)
     # In Fortran order, which is what bed-reader returns, every slice of rows would touch the whole file.
-    return Transposed((slab for path in paths for slab in _slabs(path)), samples)
+    return Transposed((slab for path in paths for slab in _slabs(path, centred)), samples)
 
 
 class _NpyRows:
@@ -62,11 +64,22 @@ class _NpyRows:
         return _map(path).T if self._transposed else _map(path)
 
 
-def _slabs(path: Path) -> Iterator[Packed]:
+def _as_stored(path: Path) -> ArrayRows:
+    """The file's rows, or in Fortran order its columns."""
+    array = _map(path)
+    if array.flags.c_contiguous:
+        return ArrayRows(_NpyRows([path], (array.shape[0], array.shape[1])), str(path))
+    return _columns(path, centred=False)
+
+
+def _columns(path: Path, centred: bool) -> ArrayRows:
     samples, markers = _map(path).shape
-    columns = ArrayRows(
-        _NpyRows([path], (markers, samples), transposed=True), str(path), transposed=True, thread_safe=True
-    )
+    columns = _NpyRows([path], (markers, samples), transposed=True)
+    return ArrayRows(columns, str(path), transposed=True, thread_safe=True, centred=centred)
+
+
+def _slabs(path: Path, centred: bool) -> Iterator[Packed]:
+    (samples, markers), columns = _map(path).shape, _columns(path, centred)
     step = slab_markers(row_bytes(samples))
     return in_order(
         lambda lo: columns.packed(lo, min(lo + step, markers)),
