@@ -19,7 +19,7 @@ from kinmul.arithmetic.thin.residuals import Samples
 from kinmul.check import ancestry as check
 from kinmul.check import library as check_library
 from kinmul.client import inbred
-from kinmul.client.verify import recheck_pc_relate
+from kinmul.client.verify import model_choices, recheck_pc_relate
 from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.sources import read_source
 from kinmul.data.packing import pack
@@ -195,6 +195,33 @@ def test_the_fourth_search_gives_its_recorded_bits_for_a_diverse_minority(each_p
     assert third != fourth and blake3(fourth).hexdigest(6) == "4479978aad53"
 
 
+def test_the_fifth_search_gives_its_recorded_bits_with_and_without_missing_calls(each_path):
+    noise = np.frombuffer(blake3(b"minority").digest(2 * 60 * 700), np.uint8).reshape(2, 60, 700)
+    calls = (noise < np.where(np.arange(60) < 12, 128, 30)[:, None]).sum(axis=0, dtype=np.uint8)
+    models = [fitted(calls, founders(60), 5)]
+    calls[::3, 300:] = 3
+    models.append(fitted(calls, founders(60), 5))
+    found = [blake3(b"".join(map(np.ndarray.tobytes, each))).hexdigest(6) for each in models]
+    assert found == ["f04318a91984", "2725b803f4c2"] and all(scores.shape[1] > 1 for scores, _ in models)
+
+
+@pytest.mark.parametrize(("version", "groups"), [(UNSET, UNSET), (2, UNSET), (3, 17), (4, 17), (5, 17)])
+def test_verify_finds_the_search_that_made_a_stored_model(version, groups):
+    rng, frequencies = continents(2, 4000)
+    frequencies[:, :1600] = [[0], [0.15]]
+    calls = rng.binomial(2, frequencies.repeat([90, 12], axis=0)).astype(np.uint8)
+    calls[92:98, 2000:] = 3
+    source = read_source(
+        np.where(calls == 3, np.int8(-1), calls.astype(np.int8)), Reading(missing="pairwise")
+    )
+    trains = np.ones(102, bool)
+    designs = fitted(calls, trains, version, groups)[0].astype(float)
+    designs = designs[:, ~np.isin(designs, (0, 1)).all(axis=0) | (np.arange(designs.shape[1]) == 0)]
+    assert model_choices._search_that_gives(source, designs, trains).version == version
+    designs[0, 1] += 0.01
+    assert model_choices._search_that_gives(source, designs, trains) is None
+
+
 def test_kinships_agree_with_float64_whatever_the_components_scale_and_order():
     calls, trains = families(303, 5000), founders(303)
     scores = exact_components(calls, 4)[1].astype("f")
@@ -230,8 +257,12 @@ def components_of(calls):
 
 @pytest.mark.parametrize(
     "ancestries",
-    [[[1, 0]] * 300 + [[0, 1], [0.1, 0.9]], np.eye(4).repeat(10, axis=0), np.eye(2).repeat(6, axis=0)],
-    ids=["two from abroad", "four groups of ten", "two groups of six"],
+    [
+        [[1, 0]] * 300 + [[0, 1], [0, 1], [0.1, 0.9]],
+        np.eye(4).repeat(10, axis=0),
+        np.eye(2).repeat(6, axis=0),
+    ],
+    ids=["three from abroad", "four groups of ten", "two groups of six"],
 )
 def test_an_ancestry_that_few_share_makes_no_relatives(ancestries):
     rng, frequencies = continents(len(ancestries[0]))
@@ -256,11 +287,28 @@ def test_inbreeding_does_not_pass_for_ancestry(inbred):
     assert components_of(calls).shape[1] == 0
 
 
-def test_a_minority_with_many_alleles_of_its_own_makes_no_components_of_noise():
+@pytest.mark.parametrize("inbreeding", [0, 0.4])
+def test_a_minority_with_many_alleles_of_its_own_makes_no_components_of_noise(inbreeding):
     rng, frequencies = continents(2)
     frequencies[:, :8000] = [[0], [0.15]]
-    calls = rng.binomial(2, frequencies.repeat([200, 30], axis=0))
-    assert components_of(calls).shape[1] == 1
+    calls = rng.binomial(2, own := frequencies.repeat([200, 30], axis=0))
+    inbred = (rng.random(calls.shape) < inbreeding) & (np.arange(230) >= 200)[:, None]
+    assert components_of(np.where(inbred, 2 * rng.binomial(1, own), calls)).shape[1] == 1
+
+
+def test_relatives_who_both_train_do_not_become_a_component():
+    rng, [frequencies] = continents(1)
+    calls = rng.binomial(2, frequencies, (200, len(frequencies)))
+    calls[1], calls[3] = calls[0], rng.binomial(1, [calls[2] / 2, frequencies]).sum(axis=0)
+    assert components_of(calls).shape[1] == 0
+
+
+def test_a_few_hybrids_are_strangers_once_both_of_their_populations_train():
+    rng, frequencies = continents(2)
+    frequencies[:, :8000] = [[0.005], [0.15]]
+    calls = rng.binomial(2, frequencies.repeat([303, 20], axis=0))
+    calls[:3] = rng.binomial(1, frequencies, (3, *frequencies.shape)).sum(axis=1)
+    assert np.triu(kinships(calls, components_of(calls), np.ones(323, bool)), 1).max() < 0.0442
 
 
 def test_many_missing_calls_hide_no_ancestry():

@@ -80,6 +80,30 @@ def test_an_array_without_the_rare_markers_makes_no_components_of_noise():
     assert fitted(calls, founders(150))[0].shape[1] == 1
 
 
+def test_a_small_array_makes_no_components_of_noise():
+    rng, [frequencies] = continents(1)
+    calls = rng.binomial(2, frequencies, (300, len(frequencies))).astype(np.uint8)
+    calls[:150, 1000:] = 3
+    scores, _ = fitted(calls, np.ones(300, bool))
+    assert scores.shape[1] == 1
+
+
+@pytest.mark.parametrize("poor", ["a small array", "a failed sample"])
+def test_the_noise_of_poorly_typed_samples_hides_no_ancestry_of_the_others(poor):
+    rng, frequencies = continents(2)
+    calls = rng.binomial(2, frequencies.repeat([296, 4], axis=0)).astype(np.uint8)
+    calls[np.s_[:200, 1000:] if poor == "a small array" else np.s_[0, 2:]] = 3
+    assert kinships_of(calls, fitted(calls, np.ones(300, bool)))[296:].max() < 0.0442
+
+
+def test_a_parent_and_child_on_the_larger_array_are_of_the_first_degree():
+    rng, (home, abroad) = continents(2, 40_000)
+    calls = rng.binomial(2, np.repeat([home, abroad], [170, 31], axis=0)).astype(np.uint8)
+    calls[200] = rng.binomial(1, [calls[199] / 2, abroad]).sum(axis=0)
+    calls[170:198, 1200:] = 3
+    assert 0.177 < kinships_of(calls, fitted(calls, np.arange(201) < 200))[199, 200] < 0.354
+
+
 def test_a_small_ancestry_is_kept_although_the_shared_markers_alone_would_miss_it():
     rng, (home, abroad) = continents(2, 30_000)
     calls = rng.binomial(2, np.repeat([home, abroad], [397, 3], axis=0)).astype(np.uint8)

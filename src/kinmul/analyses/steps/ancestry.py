@@ -19,25 +19,27 @@ from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from kinmul.analyses.steps import arrays, called_fit, placing, standardised, unfitted
+from kinmul.analyses.steps import (
+    arrays,
+    called_fit,
+    earlier_rules,
+    placing,
+    standardised,
+    standing_out,
+    unfitted,
+)
 from kinmul.analyses.steps.ancestry_model import LARGEST
 from kinmul.analyses.steps.interface import Analysis, Answer, Genotypes, NoAnswer, Steps
 from kinmul.analyses.steps.standardised import ABOVE_NOISE, Standardised
 from kinmul.arithmetic.thin import dense
 from kinmul.arithmetic.thin.dense import Matrix, Vectors
-from kinmul.arithmetic.thin.step import Over, Plane, Step, scale_for
+from kinmul.arithmetic.thin.step import Over, Plane
 
 CANDIDATES = 16
-# The first version took every sample for outbred and fully called, and left out more components. Like the
-# second, it placed a sample by its call rate alone. The third took no sample for more diverse than the
-# cohort. Those run only to compute a lost tile again.
-VERSION = 4
+VERSION = 5  # of the search. A stored result is reused only if its plan has the same
 LEAST_FREQUENCY = 0.01  # of a marker in the search. Rarer alleles would make components of single samples
 SAMPLES_EACH = 3  # at least, for each component, so that the regression leaves residuals
 LEAST_EFFECT = 0.002  # on some pair's kinship. In a large cohort, linkage makes components that have less
-# A component of one sample alone would explain away that sample's relatives, and nobody else's ancestry.
-MOST_OF_ONE = 0.5  # of a component's squares
-LEAST_CALL_RATE = 0.1  # that is made up for. A sample with fewer calls would add mostly noise
 MOST_ENTRIES = 1 << 22  # of a step's thin matrix, by marker. A leader takes about 90 bytes for each
 # The roots of Chebyshev's sixth polynomial between 0 and 1. Passes with these shares of the noise's largest
 # eigenvalue as shifts raise a component that is just `ABOVE_NOISE` 160 times more than any of the noise.
@@ -171,13 +173,23 @@ class Ancestry(Regression, frozen=True, tag="ancestry"):
     """
 
     training: bytes | None = None  # a bit for each sample, from the lowest of each byte. None is everybody
-    version: int | UnsetType = UNSET  # of its choice of components. The first plans name none
+    version: int | UnsetType = UNSET  # of its search. A plan that names none has version 1
 
     takes_numbers = False
 
     @property
     def protocol(self) -> int:
+        if self._version == VERSION:
+            return 20
         return 19 if self.version else super().protocol
+
+    @property
+    def _version(self) -> int:
+        return self.version or 1
+
+    @property
+    def _samples_each(self) -> int:
+        return SAMPLES_EACH if self.version else 15
 
     def trains(self, samples: int) -> NDArray[np.bool_]:
         if self.training is None:
@@ -200,18 +212,17 @@ class Ancestry(Regression, frozen=True, tag="ancestry"):
         return (2 * len(_SHIFTS) + 4) * self._batches, self._width
 
     def describe_reduction(self) -> str:
-        left_out = (
-            f"Those of one sample alone were left out, as were any beyond one for {SAMPLES_EACH}"
-            if self.version
-            else "Those that were half one sample were left out, as were any beyond one for 15"
-        )
+        left_out = "Those from the first that two relatives could have made"
+        if self._version < VERSION:
+            left_out = earlier_rules.describe(self._version)
         shared = "If the samples' arrays differed, the markers that they shared were used. "
+        of = " of the samples' correlations" * (self._version == VERSION)
         return (
-            f"Of the first {self.components} components at markers with a minor allele frequency from "
+            f"Of the first {self.components} components{of} at markers with a minor allele frequency from "
             f"{LEAST_FREQUENCY:g}, those were used whose eigenvalues exceeded the Marchenko-Pastur limit "
             f"{ABOVE_NOISE:g} times, and which could change a kinship by {LEAST_EFFECT:g}. "
-            f"{left_out} training samples. {shared * (self.groups is not UNSET)}"
-            f"{super().describe_reduction()}"
+            f"{left_out} were left out, as were any beyond one for {self._samples_each} training samples. "
+            f"{shared * (self.groups is not UNSET)}{super().describe_reduction()}"
         )
 
     def _outstanding(
@@ -219,7 +230,7 @@ class Ancestry(Regression, frozen=True, tag="ancestry"):
     ) -> Steps[Vectors]:
         """Every sample's place on each component that stands out."""
         common = np.abs(frequencies) >= LEAST_FREQUENCY
-        most = int(trains.sum()) // (SAMPLES_EACH if self.version else 15)
+        most = int(trains.sum()) // self._samples_each
         if not (most and common.any()):
             return np.empty((0, genotypes.samples), np.float32)
         z = Standardised(genotypes, np.where(common, frequencies, 0))
@@ -231,7 +242,7 @@ class Ancestry(Regression, frozen=True, tag="ancestry"):
             z, common = Standardised(genotypes, np.where(shared, frequencies, 0)), shared
             rates = (yield from unfitted.over_calls(shared)) / shared.sum()
             vectors, sums = yield from self._search(genotypes, z, trains, rates, most, vectors)
-        if (self.version or 0) >= 3 and genotypes.has_missing:
+        if self._version >= 3 and genotypes.has_missing:
             design = np.vstack([trains, vectors])
             if (yield from called_fit.is_needed(design, genotypes.markers, self._width)):
                 loadings = yield from self._in_batches(z.transposed_times, vectors)
@@ -253,15 +264,12 @@ class Ancestry(Regression, frozen=True, tag="ancestry"):
 
         `earlier` ones have stood out at other markers, and are kept if these confirm them.
         """
-        count, markers = int(trains.sum()), int(np.count_nonzero(z.frequencies))
-        scales, called = np.ones(genotypes.samples, np.float32), float(markers)
-        if self.version:
-            variances = yield from _chance_variances(genotypes, z, rates)
-            if self.version >= 4:
-                variances = np.maximum(variances, (yield from _diversities(genotypes, z)))
-            scales = np.asarray(1 / np.sqrt(variances), np.float32)
-            called *= float(dense.total(rates[trains])) / count
-        noise = standardised.largest_by_chance(count, called)
+        rule: standing_out.Rule | earlier_rules.Rule
+        if self._version == VERSION:
+            rule = yield from standing_out.rule(z, trains, rates)
+        else:
+            rule = yield from earlier_rules.rule(self._version, genotypes, z, trains, rates)
+        scales, markers = rule.scales, int(np.count_nonzero(z.frequencies))
 
         def related(vectors: Vectors) -> Steps[Matrix]:
             return (yield from z.times((yield from z.transposed_times(vectors * scales)))) * scales / markers
@@ -270,15 +278,11 @@ class Ancestry(Regression, frozen=True, tag="ancestry"):
         for shift in (*_SHIFTS, 0):
             block = _orthonormal(rows * trains, trains)
             images = yield from self._in_batches(related, block)
-            rows = (images - shift * noise * block).astype(np.float32)
+            rows = (images - shift * rule.edge * block).astype(np.float32)
         projected = dense.inner(block, rows)
-        values, mixtures = dense.eigen((projected + projected.T) / 2)
-        if self.version:
-            values, mixtures = _without_private_ancestry(values, mixtures, block, ABOVE_NOISE * noise)
+        values, mixtures, stands_out = rule.judge(*dense.eigen((projected + projected.T) / 2), block)
         largest = np.square(dense.combine(mixtures, block)).max(axis=1)
-        of_one_sample = (largest >= MOST_OF_ONE) & (not self.version)
-        stands_out, matters = values > ABOVE_NOISE * noise, values * largest / 2 >= LEAST_EFFECT
-        kept = np.flatnonzero(stands_out & matters & ~of_one_sample)[:most]
+        kept = np.flatnonzero(stands_out & (values * largest / 2 >= LEAST_EFFECT))[:most]
         vectors, sums = (dense.combine(mixtures, each)[kept] for each in (block, rows))
         if earlier is not None and len(others := _beyond(vectors, earlier, trains)):
             more, their_sums = yield from self._confirmed(related, others)
@@ -302,26 +306,6 @@ def columns_at_once(components: int, markers: int) -> int | UnsetType:
     return max(1, MOST_ENTRIES // markers) if components * markers > MOST_ENTRIES else UNSET
 
 
-def _without_private_ancestry(
-    values: Matrix, mixtures: Matrix, block: Vectors, limit: float
-) -> tuple[Matrix, Matrix]:
-    """The eigenpairs again, once each outlier has lost what it does not share with its nearest neighbour.
-
-    Looking at each component would not do: several lone outliers make components that mix them.
-    """
-    vectors = dense.combine(mixtures, block) * (values > limit)[:, None]
-    leverages, matrix = dense.total(np.square(vectors, dtype=float)), np.diag(values)
-    if not len(outliers := np.flatnonzero(leverages >= MOST_OF_ONE)):
-        return values, mixtures
-    for sample in outliers:
-        own = vectors[:, sample].astype(float)
-        [shared] = dense.combine((own * (values - 1))[None], vectors)  # its entries, beyond chance
-        private = max(0, shared[sample] - np.delete(shared, sample).max())
-        matrix -= private * np.outer(own / leverages[sample], own / leverages[sample])
-    values, turns = dense.eigen(matrix)
-    return values, dense.total(turns.T[:, :, None] * mixtures[:, None])
-
-
 def _beyond(vectors: Vectors, others: Vectors, trains: NDArray[np.bool_]) -> Vectors:
     """The others' mixtures that lie mostly outside the orthonormal vectors, made orthogonal to them."""
     if len(others := _orthonormal(others, trains)) and len(vectors):
@@ -329,32 +313,6 @@ def _beyond(vectors: Vectors, others: Vectors, trains: NDArray[np.bool_]) -> Vec
         shares, mixtures = dense.eigen(dense.inner(inside, inside))
         others = dense.combine(mixtures, others)[shares < 0.5]
     return _orthonormal(np.vstack([vectors, others]), trains)[len(vectors) :]
-
-
-def _chance_variances(genotypes: Genotypes, z: Standardised, rates: Matrix) -> Steps[Matrix]:
-    """The variance that chance gives each sample's entries of Z: its call rate times 1 + F.
-
-    F is the sample's inbreeding, by the heterozygous calls that it lacks. The diagonal of Z·Zᵀ would not
-    do, since a rare ancestry raises that too.
-    """
-    planes: tuple[Plane, ...] = (*standardised.planes_of(genotypes.has_missing), "heterozygous")
-    thin, minor = np.zeros((len(planes), 1, genotypes.markers), np.int32), np.abs(z.frequencies, dtype=float)
-    thin[-1] = minor > 0
-    [[heterozygous]] = yield Step("markers", planes, thin)
-    expected = np.maximum(rates * dense.total(2 * minor * (1 - minor)), 1)
-    return np.asarray(np.maximum(rates, LEAST_CALL_RATE) * np.maximum(2 - heterozygous / expected, 1))
-
-
-def _diversities(genotypes: Genotypes, z: Standardised) -> Steps[Matrix]:
-    """The same for an outbred sample of any ancestry, whose heterozygous calls are as many as its variance.
-
-    It is well over 1 for a minority with many alleles that are rare in the cohort, as Africans have.
-    """
-    planes: tuple[Plane, ...] = (*standardised.planes_of(genotypes.has_missing), "heterozygous")
-    thin, squares = np.zeros((len(planes), 1, genotypes.markers), np.int32), np.square(z.weights)
-    thin[-1] = np.rint(squares * (scale := scale_for(squares.max())))
-    [[sums]] = yield Step("markers", planes, thin)
-    return np.asarray(sums / scale / np.count_nonzero(squares))
 
 
 def _arbitrary(count: int, size: int) -> Vectors:

@@ -114,9 +114,10 @@ class Standardised:
         """The sum of the squares of each sample's row of Z."""
         none, one, two = np.square(self.values()).T
         terms = np.stack([(two - none) / 2, -none, one - (none + two) / 2])
-        planes: tuple[Plane, ...] = ("dosage", "missing", "heterozygous")
+        planes: tuple[Plane, ...] = (*self._planes, "heterozygous")
         limbs = list(twice_rounded(terms, 1))  # since the terms of a rare allele cancel
-        [sums] = yield Step("markers", planes, np.stack([each for _, each in limbs], axis=1).astype(np.int32))
+        thin = np.stack([each for _, each in limbs], axis=1).astype(np.int32)
+        [sums] = yield Step("markers", planes, thin if self._genotypes.has_missing else thin[[0, 2]])
         return dense.total(sums / np.array([[scale] for scale, _ in limbs])) + dense.total(none)
 
     def _round(

@@ -138,7 +138,7 @@ class Pairs(StoredResult):
         return poorly_called(self, self._edge_calls, self.outline.minimum if threshold is None else threshold)
 
     def review(self) -> Review:
-        """Counts the pairs by degree, and finds samples with implausibly many relatives and likely swaps."""
+        """Counts the pairs by degree, and finds samples with unusually many relatives, and likely swaps."""
         if self._review is None:
             reviewer = reviewer_of(self)
             for pairs in self:

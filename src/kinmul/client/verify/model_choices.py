@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from kinmul.analyses.steps import unfitted
@@ -20,6 +21,13 @@ from kinmul.data.cohorts.source import Source
 from kinmul.errors import Corrupt
 
 _TOLERANCE = 1e-4  # of a component, whose mean square is 1
+# Every search that a stored result may come from, newest first. The provenance does not say which it was.
+_SEARCHES = (
+    *(Ancestry(version=version, groups=0) for version in range(VERSION, 2, -1)),
+    Ancestry(version=3),
+    Ancestry(version=2),
+    Ancestry(),
+)
 
 
 def compare(path: Path, source: Source, provenance: dict[str, Any], *, sampled: bool) -> tuple[str, ...]:
@@ -30,9 +38,16 @@ def compare(path: Path, source: Source, provenance: dict[str, Any], *, sampled: 
     trains = designs[:, 0] > 0
     designs[:, 0] = 1
     steps = {each["step"]: each["value"] for each in provenance["model"]["steps"]}
-    fault, trusted = "", []
+    fault, trusted, caveats = "", [], []
     if "ancestry" in steps:
-        fault = "" if _stand_out(source, designs, trains) else "its components are not those that stand out"
+        search = _search_that_gives(source, designs, trains)
+        if search is None:
+            fault = "its components are not those that stand out"
+        elif search.version != VERSION:
+            caveats.append(
+                f"The components in {path.name} are those that an earlier version of kinmul chose. This "
+                "version chooses others, with fewer errors, so run the command again."
+            )
     elif "pca" in steps:
         right = pca_verification.spans_components(source, designs, trains)
         fault = "" if right else "it does not have the first principal components"
@@ -45,7 +60,9 @@ def compare(path: Path, source: Source, provenance: dict[str, Any], *, sampled: 
     if fault:
         raise Corrupt(f"{path} does not follow from {source.name}: {fault}; compute it again")
     trusted += ["training samples"] * (not among_all)
-    return (f"The {' and '.join(trusted)} in {path.name} were taken on trust.",) if trusted else ()
+    if trusted:
+        caveats.append(f"The {' and '.join(trusted)} in {path.name} were taken on trust.")
+    return tuple(caveats)
 
 
 def left_out(path: Path, source: Source, fitted: Floats, members: Floats) -> Floats:
@@ -62,13 +79,14 @@ def left_out(path: Path, source: Source, fitted: Floats, members: Floats) -> Flo
     )
 
 
-def _stand_out(source: Source, designs: Floats, trains: NDArray[np.bool_]) -> bool:
-    """The provenance does not say which version has searched."""
+def _search_that_gives(source: Source, designs: Floats, trains: NDArray[np.bool_]) -> Ancestry | None:
+    """Returns the newest search that finds these components, or None if none does."""
     training = np.packbits(trains, bitorder="little").tobytes()
-    for search in Ancestry(training=training, version=VERSION, groups=0), Ancestry(training=training):
-        steps = search.steps(replaying.genotypes_of(source), None)
-        found = replaying.outcome(steps, source).by_sample[:, 1:]
-        found, saved = found[:, found.any(axis=0)], designs[:, 1:]
-        if found.shape == saved.shape and np.allclose(found, saved, 0, _TOLERANCE):
-            return True
-    return False
+    for search in _SEARCHES:
+        steps = replace(search, training=training).steps(replaying.genotypes_of(source), None)
+        with suppress(NoAnswer):
+            found = replaying.outcome(steps, source).by_sample[:, 1:]
+            found, saved = found[:, found.any(axis=0)], designs[:, 1:]
+            if found.shape == saved.shape and np.allclose(found, saved, 0, _TOLERANCE):
+                return search
+    return None
