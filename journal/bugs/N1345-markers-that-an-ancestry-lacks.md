@@ -12,7 +12,7 @@ One population did the same: where 95 of 100 people had a twentieth of the marke
 **Cause.** Nothing says what that ancestry's frequencies are at those markers. And the search took a missing call for the mean, so it saw an ancestry in the three.
 
 **Fix.** Such markers do not count for those samples (`analyses/steps/unfitted.py`), and the search rests on the markers that the arrays share (`arrays.py`). The strangers now get 0.029, and the child 0.247.
-If too few markers would be left, and two samples would pass for relatives, the job fails and names the remedy. [N1621](N1621-arrays-that-share-few-markers.md) is what remains there.
+If too few markers would be left, and two samples would pass for relatives, the job fails and names the remedy. [N1621](N1621-arrays-that-share-few-markers.md) was what remained there.
 [The journal](../markers-that-an-ancestry-lacks.md) has the options. No earlier regression over missing calls is reused, and `verify` rejects a result that lacks its groups.
 
 A testing model then showed that one failed sample could veto both parts for everybody. Now only a sample of another array can.

@@ -10,6 +10,6 @@ Status: fixed. Found by a testing model.
 The search has a new version, so no earlier one is reused, and `verify` may reject the third version's components.
 
 **Cost.** One more step. And three or four half-African people among 600 to 1,500 no longer get a component, so as strangers they get 0.09, where their parents and children had got 0.11 to 0.15.
-That is [N1626](N1626-a-few-admixed-people-get-no-component.md). [N1625](N1625-a-diverse-and-inbred-minority.md) remains too.
+That is [N1626](N1626-a-few-admixed-people-get-no-component.md). [N1625](N1625-a-diverse-and-inbred-minority.md) remained too, until the search's fifth version.
 
 **Test.** `test_a_minority_with_many_alleles_of_its_own_makes_no_components_of_noise` in `tests/pc_relate/test_arithmetic.py`.

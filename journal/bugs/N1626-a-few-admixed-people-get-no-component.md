@@ -1,11 +1,14 @@
 # N1626: Default PC-Relate can take a few admixed strangers for relatives
 
-Status: open. Found by a testing model.
+Status: a stated limit. Found by a testing model.
 
 **How it showed.** In simulated cohorts of 600 to 1,500, three to eight half-African people got no component, and strangers among them reached 0.09.
 
-**Cause.** [N1624](N1624-a-diverse-minority-makes-components-of-noise.md)'s fix allows them more noise, and their ancestry then no longer stands out. That fix stays, since it had been up to 108 false pairs.
+**Cause.** Hybrids whose other parental population is absent look like people with related fathers. Only the lengths of shared segments could tell the two apart.
+It was first put down to [N1624](N1624-a-diverse-minority-makes-components-of-noise.md)'s fix, and its test misled, since it let all three hybrids train. KING gives them 0.07, so in the command only one trains,
+and no search can find their ancestry. KING also agrees with the false kinship, so the review cannot name them.
 
-**What is left to try.** Judge a component by the variance that remains once it is taken out. No fix was tried. Until then, give the components with `--pcs`.
+**The limit.** [The manual](../../docs/pc-relate.md#what-to-expect) says which ancestries PC-Relate removes, and names this case. The remedy is to add people of the absent population.
+[What PC-Relate takes for ancestry](../what-pc-relate-takes-for-ancestry.md) has the rates.
 
-**Test.** `tests/open_bugs/test_few_admixed.py`, expected to fail. It passes without N1624's fix.
+**Test.** `test_a_few_hybrids_are_strangers_once_both_of_their_populations_train` in `tests/pc_relate/test_arithmetic.py` shows the remedy.

@@ -8,6 +8,8 @@ Status: fixed. Found by a testing model.
 
 **Fix.** An outlier loses only what it shares with nobody, and a component needs three samples. The command names samples that carry a component nearly alone, and the review names pairs that KING finds far less related. [Analyses of untypical cohorts](../analyses-of-untypical-cohorts.md) has the options. The job has a new version, so no earlier result is reused.
 
+**Since then,** two such people are listed again, and the review names them, while three get a component. [What PC-Relate takes for ancestry](../what-pc-relate-takes-for-ancestry.md) says why.
+
 **Cost.** The job needs protocol 19.
 
 **Test.** `test_an_ancestry_that_few_share_makes_no_relatives` and the next in `tests/pc_relate/test_arithmetic.py`, and `test_kinships_that_a_rare_ancestry_distorts_are_named` in `tests/pc_relate/test_job.py`.
