@@ -23,6 +23,7 @@ from kinmul.client.verify import model_choices, recheck_pc_relate
 from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.sources import read_source
 from kinmul.data.packing import pack
+from kinmul.errors import Corrupt
 from kinmul.planning.steps import LEADING_SHARE, leader_bytes
 from tests.pc_relate.plain import BOUND, families, founders, kinships
 from tests.steps.local import exact_components, run, sine, standardised
@@ -206,7 +207,7 @@ def test_the_fifth_search_gives_its_recorded_bits_with_and_without_missing_calls
 
 
 @pytest.mark.parametrize(("version", "groups"), [(UNSET, UNSET), (2, UNSET), (3, 17), (4, 17), (5, 17)])
-def test_verify_finds_the_search_that_made_a_stored_model(version, groups):
+def test_verify_accepts_the_components_of_every_search_and_names_an_earlier_one(tmp_path, version, groups):
     rng, frequencies = continents(2, 4000)
     frequencies[:, :1600] = [[0], [0.15]]
     calls = rng.binomial(2, frequencies.repeat([90, 12], axis=0)).astype(np.uint8)
@@ -217,9 +218,20 @@ def test_verify_finds_the_search_that_made_a_stored_model(version, groups):
     trains = np.ones(102, bool)
     designs = fitted(calls, trains, version, groups)[0].astype(float)
     designs = designs[:, ~np.isin(designs, (0, 1)).all(axis=0) | (np.arange(designs.shape[1]) == 0)]
-    assert model_choices._search_that_gives(source, designs, trains).version == version
+    provenance = {
+        "plan": {"reducer": {"components": designs.shape[1] - 1}},
+        "model": {"steps": [{"step": "ancestry", "value": "j-1"}]},
+    }
+
+    def caveats():
+        table = np.column_stack([np.zeros(102), np.arange(102), designs])
+        np.savetxt(path := tmp_path / "a.pcs", table, "%.9g", "\t", header="FID")
+        return " ".join(model_choices.compare(path, source, provenance, sampled=False))
+
+    assert ("an earlier version of kinmul chose" in caveats()) == (version != VERSION)
     designs[0, 1] += 0.01
-    assert model_choices._search_that_gives(source, designs, trains) is None
+    with pytest.raises(Corrupt, match="not those that stand out"):
+        caveats()
 
 
 def test_kinships_agree_with_float64_whatever_the_components_scale_and_order():
