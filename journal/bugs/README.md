@@ -8,9 +8,6 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | | bug | found by |
 | --- | --- | --- |
 | N1926 | [`project` places samples too near to zero if the training set lacked their markers](N1926-project-counts-markers-without-a-loading.md) | simulation |
-| N1621 | [PC-Relate can distort the kinships of a few better typed people if a cohort's arrays share under 1,600 common markers](N1621-arrays-that-share-few-markers.md) | simulation |
-| N1625 | [Default PC-Relate can find components of noise in a minority that is both very diverse and inbred](N1625-a-diverse-and-inbred-minority.md) | a testing model |
-| N1626 | [Default PC-Relate can take a few admixed strangers for relatives](N1626-a-few-admixed-people-get-no-component.md) | a testing model |
 | N1132 | [Small jobs can wait behind larger ones, after 50,000 jobs beside one long job or behind a job that far outlasts its forecast](N1132-small-jobs-can-wait-behind-larger-ones.md) | a reviewing model |
 | N1138 | [A job waits until something is deleted if later uploads take its room](N1138-a-job-waits-for-room-until-something-is-deleted.md) | a reviewing model |
 | N1201 | [After a power cut, a store of four or more nodes waits for every node](N1201-a-larger-store-waits-for-every-node.md) | a reviewing model |
@@ -27,6 +24,9 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
+| N1621 | [PC-Relate can distort the kinships of a few better typed people if a cohort's arrays share under 1,600 common markers](N1621-arrays-that-share-few-markers.md) | simulation |
+| N1625 | [Default PC-Relate can find components of noise in a minority that is both very diverse and inbred](N1625-a-diverse-and-inbred-minority.md) | a testing model |
+| N1626 | [Default PC-Relate can take a few admixed strangers for relatives](N1626-a-few-admixed-people-get-no-component.md) | a testing model |
 | N1800 | [A merge of families passes for a whole file once its samples are sorted](N1800-sorted-samples-hide-a-merge.md) | a reviewing model |
 | N1801 | [A panel is judged by its first 2,048 samples](N1801-a-panel-is-judged-by-its-first-samples.md) | a reviewing model |
 | N1802 | [`cohorts append --align` does not say what it lost, nor a filter that it dropped a whole batch](N1802-an-append-hides-what-it-lost.md) | a testing model |

@@ -220,10 +220,10 @@ def test_inbred_duplicates_do_not_become_components(client):
 
 def test_kinships_that_a_rare_ancestry_distorts_are_named(client):
     rng = np.random.default_rng(0)
-    calls = rng.binomial(2, rng.beta(3, 3, (2, 9000)).repeat([100, 2], axis=0))
-    with pytest.warns(UserWarning, match="share the ancestry of these: 100, 101"):
+    calls = rng.binomial(2, rng.beta(3, 3, (2, 9000)).repeat([100, 3], axis=0))
+    with pytest.warns(UserWarning, match="share the ancestry of these: 100, 101, 102"):
         assert not len(related(client, calls).read())
-    assert "by over half a degree (1): 100 and 101" in str(related(client, calls, pcs=0).review())
+    assert "by over half a degree (1): 100 and 101" in str(related(client, calls[:-1]).review())
 
 
 @pytest.mark.parametrize(
