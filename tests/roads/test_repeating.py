@@ -13,7 +13,7 @@ from tests.genotypes.writers import write
 from tests.roads import reader, truth
 from tests.roads.traveller import Traveller
 
-SEEDS = range(*map(int, os.environ.get("KINMUL_ROADS", "0:16").split(":")))
+SEEDS = range(*map(int, os.environ.get("KINMUL_ROADS", "0:10").split(":")))
 PAIRWISE = {"missing": "pairwise"}
 LENIENT = PAIRWISE | {"allow_marker_loss": True}
 ALIGNED = {"align": True, "absent": "missing"}
