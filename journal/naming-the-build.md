@@ -16,6 +16,7 @@ Only the third was built. The hash reads about 740 files and takes 19 to 24 ms o
 when it first stores a cohort, and `--version` does. A coordinator does as it starts, since an upgrade may replace its files while it runs.
 
 The C sources count too, so they are now declared as package data. `tests/deploy/test_installing.py` shows that a wheel and an install from git have the checkout's name.
+It failed at first, because the wheel lacked `schema.sql`, which nothing reads at run time.
 The price is that a hash does not lead to a commit by itself: check a commit out, and run `kinmul --version`.
 
 The build goes into the job's existing `version` column, so there is no migration, and an earlier result keeps its bare `0.2.0`. The client's build is a step at the end
