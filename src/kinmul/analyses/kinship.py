@@ -113,7 +113,8 @@ class KinshipReducer(Reducer, frozen=True, tag="kinship"):
 
     def describe_reduction(self) -> str:
         kept = "" if self.minimum is None else f", keeping pairs of at least {self.minimum:g}"
-        only = " Only pairs with a sample of the latest batch were computed." if self.new_from else ""
+        old = " and ".join(f"{count:,}" for count in self.newcomers[: 1 if self.within else 2])
+        only = f" Pairs among the first {old} samples were not computed (--new)." if self.new_from else ""
         return f"Two workers derived the coefficients' counts independently and agreed{kept}.{only}"
 
     def _calls(self, tile: ExactTile, pairs: NDArray[np.void]) -> NDArray[np.void]:
