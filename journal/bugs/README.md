@@ -631,3 +631,5 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1923 | [A matrix with missing calls is indefinite, and nothing says so](N1923-an-indefinite-matrix-without-a-note.md) | a testing model |
 | N1924 | [A matrix's frame and a table's xarray view drop the FIDs](N1924-a-frame-drops-the-fids.md) | a testing model |
 | N1925 | [`pca --train` places samples too near to zero if the training set lacks their markers](N1925-a-projection-shrinks-if-the-training-set-lacks-markers.md) | simulation |
+| N1880 | [The methods paragraph states filters that were not applied](N1880-the-methods-paragraph-states-filters-that-were-not-applied.md) | a testing model |
+| N1881 | [Two builds with different answers have one version](N1881-two-builds-have-one-version.md) | a testing model |
