@@ -61,3 +61,8 @@ as the other queues' are, and not for all users together. Nothing is cached.
 A lookup's plan has all of its panel's markers, and only the cohort's recorded steps say how many were compared. A column in `jobs` would need a
 migration, and would be empty for stored jobs. So `kinmul status` and the page take the number from the provenance once the job is done. Until
 then, and in a report's `markers`, it is the panel's.
+
+## Columns paired by position
+
+The manifest says if only one cohort has marker labels, so whoever fetches the result is warned too. The process that submitted the job is not warned twice.
+For a result of two cohorts that takes one more query by primary key, whose cost was not measured.

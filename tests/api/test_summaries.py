@@ -3,6 +3,7 @@
 from dataclasses import replace
 
 import numpy as np
+import pytest
 
 import kinmul
 from benchmarks.biobank import Biobank
@@ -33,6 +34,21 @@ def test_each_kind_of_result_has_the_clients_words(ann: Caller, tmp_path):
         assert "york4 (9 calls)" in " ".join(summary_of(ann, result)["warnings"])
     assert "VanRaden" in summary_of(ann, kinmul.grm(york, method="vanraden", **given))["description"]
     assert "above 4,000," in summary_of(ann, kinmul.multiply(york, above=4000, **given))["description"]
+
+
+def test_whoever_fetches_a_result_is_told_that_its_columns_were_paired_by_position(ann: Caller, tmp_path):
+    client = ann.cluster.connect(ann.token)
+    york = client.upload(write_bed(tmp_path / "york.bed", genotypes(2).astype(np.int8)))
+    bare = client.upload(genotypes(3))
+    for sides, labelled in ((york, bare), "A"), ((bare, york), "B"):
+        with pytest.warns(match="paired by position") as at_submission:
+            table = kinmul.multiply(*sides, client=client)
+            table.save(tmp_path / "own.npy")
+        [said] = summary_of(ann, table)["warnings"]
+        assert [str(each.message) for each in at_submission] == [said] and said.startswith(labelled)
+        with pytest.warns(match="paired by position"):
+            client.job(table.outline.job).result().save(tmp_path / "fetched.npy")
+    assert not summary_of(ann, kinmul.multiply(york, client=client))["warnings"]
 
 
 def test_samples_whose_ids_lie_in_blocks_are_named(ann: Caller):

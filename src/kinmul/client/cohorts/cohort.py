@@ -27,11 +27,7 @@ def paired_by_position(a: models.CohortInfo, b: models.CohortInfo) -> str | None
     """A note, if only one of two cohorts has marker labels."""
     if a.has_marker_labels == b.has_marker_labels:
         return None
-    labelled, bare = ("A", "B") if a.has_marker_labels else ("B", "A")
-    return (
-        f"{labelled} has marker labels and {bare} has none, so their columns are paired by position. "
-        "Nothing checks that they are the same markers, or that they count the same alleles."
-    )
+    return facts.paired_by_position("A" if a.has_marker_labels else "B")
 
 
 def comparing_alleles_s(cohorts: Sequence[models.CohortInfo]) -> float:

@@ -88,6 +88,7 @@ class Table(TiledMatrix[np.int32]):
             progress: Is called with the number of tiles read, and their total.
         """
         save(self, Path(path), progress)
+        self._warn()
 
     def to_zarr(self) -> "AnyArray":
         """A lazy Zarr array of the table. Reads through it are checked against their hashes too."""

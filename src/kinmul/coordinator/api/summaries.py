@@ -9,7 +9,7 @@ from kinmul.client.tiles.held import NotHeld
 from kinmul.config import MIB
 from kinmul.coordinator import ids
 from kinmul.coordinator.api.sparse import MOST_PAIRS_BYTES, read_tiles, work_bytes
-from kinmul.coordinator.api.tables import find_table
+from kinmul.coordinator.api.tables import find_table, labelled_side
 from kinmul.coordinator.results.manifests import without_tiles
 from kinmul.coordinator.service import Caller, Reference, Served
 from kinmul.data import id_blocks
@@ -33,10 +33,11 @@ router = APIRouter(prefix="/v1/jobs/{job_id}", tags=["tables"])
 async def summary(job_id: Reference, user: Caller, service: Served, request: Request) -> Response:
     """Returns the description and the warnings that `kinmul fetch` gives for a result."""
     table = await find_table(service, user.name, job_id)
+    side = await labelled_side(service, table)
 
     async def summarise(blocks: dict[str, BlockedIds], tiles: dict[int, bytes] | None) -> tuple[bool, bytes]:
         size = work_bytes(table, list((tiles or {}).values()))
-        return await service.offload.run(user.name, size, _summary_json, job_id, table, blocks, tiles)
+        return await service.offload.run(user.name, size, _summary_json, job_id, table, side, blocks, tiles)
 
     is_complete, body = await summarise({}, None)  # for many results the manifest is enough
     if not is_complete and _may_be_read(table):
@@ -57,10 +58,14 @@ def _may_be_read(table: TableRecord) -> bool:
 
 
 def _summary_json(
-    job_id: str, table: TableRecord, blocks: dict[str, BlockedIds], tiles: dict[int, bytes] | None
+    job_id: str,
+    table: TableRecord,
+    side: str | None,
+    blocks: dict[str, BlockedIds],
+    tiles: dict[int, bytes] | None,
 ) -> tuple[bool, bytes]:
     """Returns whether the summary has all warnings, and its JSON."""
-    result = open_held(without_tiles(job_id, table), blocks, tiles)
+    result = open_held(without_tiles(job_id, table, side), blocks, tiles)
     try:
         is_complete, warnings = True, result.warnings()
     except NotHeld:

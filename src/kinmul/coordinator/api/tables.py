@@ -58,11 +58,12 @@ async def get_manifest(
     lists = {} if omit_id_blocks else ids.lists_of(table)
     if omit_many_ids and (lists or not manifests.has_few_ids(table)):
         table, lists = msgspec.structs.replace(table, row_labels=b"", column_labels=b""), {}
+    side = await labelled_side(service, table)
     if omit_many_ids or manifests.has_few_ids(table):
-        head = manifests.head(job_id, table, compact, bool(lists))
+        head = manifests.head(job_id, table, compact, bool(lists), side)
     else:
         head = await service.offload.run(
-            user.name, manifests.FEW_IDS_BYTES, manifests.head, job_id, table, compact, bool(lists)
+            user.name, manifests.FEW_IDS_BYTES, manifests.head, job_id, table, compact, bool(lists), side
         )
     pages = [] if omit_tiles else await service.ledger.tables.digests(table.table_id)
     if not omit_tiles and sum(map(len, pages)) != costs.tile_count(table.plan):
@@ -135,12 +136,21 @@ async def first_reading(service: Service, user: str, job: JobRecord, host: str |
     table = await service.ledger.tables.get(user, job.id, FEW_SAMPLES * 4)
     if not (table and table.row_labels and manifests.has_few_ids(table)):
         return b""
-    fields = b'"manifest":%s,"chunks":{}},' % manifests.head(job.id, table, compact=True)
+    side = await labelled_side(service, table)
+    fields = b'"manifest":%s,"chunks":{}},' % manifests.head(job.id, table, compact=True, labelled_side=side)
     if not (job.plan.workers == job.tiles_total == 1 and job.user == user):  # as the jobs of a crowd are
         return fields
     placed = await service.ledger.tables.locate(user, job.id, [0])
     listing = bundling.of_tiles([*placed.items()], lambda path: service.gateways.urls([path], user, host)[0])
     return b'%s"listing":%s,' % (fields, listing.model_dump_json().encode())
+
+
+async def labelled_side(service: Service, table: TableRecord) -> str | None:
+    """Returns "A" or "B" if only that cohort has marker labels. A regression's second has no markers."""
+    if table.a == table.b or table.plan.reducer.kind == "regression":
+        return None
+    labelled = await service.ledger.cohorts.with_marker_labels(table.a, table.b)
+    return None if len(labelled) != 1 else "A" if table.a in labelled else "B"
 
 
 def prepare_for_manifest(service: Service, tiles: int) -> None:

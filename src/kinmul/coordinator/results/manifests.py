@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from kinmul.coordinator.ids import lists_of
 from kinmul.coordinator.results.provenance import provenance
+from kinmul.data.labels import SPREAD
 from kinmul.ledger.records.tables import TableRecord
 from kinmul.protocol import models
 from kinmul.protocol.segments import EMPTY_TILE_DIGEST
@@ -38,7 +39,13 @@ def has_few_ids(table: TableRecord) -> bool:
     return all(len(zlib.decompressobj().decompress(each, FEW_IDS_BYTES)) < FEW_IDS_BYTES for each in sides)
 
 
-def head(job_id: str, table: TableRecord, compact: bool = False, blocks_follow: bool = False) -> bytes:
+def head(
+    job_id: str,
+    table: TableRecord,
+    compact: bool = False,
+    blocks_follow: bool = False,
+    labelled_side: str | None = None,
+) -> bytes:
     """All fields but those of `tail`. The object is left open.
 
     Lists of IDs that lie in blocks are null and named in `in_blocks`, unless the caller lets them follow.
@@ -82,6 +89,8 @@ def head(job_id: str, table: TableRecord, compact: bool = False, blocks_follow: 
         "same_as": same_as,
         "ids_omitted": not all(packed),
     }
+    if labelled_side and not any(step["step"] == SPREAD for side in (rows, columns) for step in side.steps):
+        rest["labelled_side"] = labelled_side  # a lookup's samples lose their labels only once aligned
     if apart and not blocks_follow:
         rest |= {**dict.fromkeys(apart), "in_blocks": list(apart)}
     return msgspec.json.encode(outline.model_dump() | ids | dict.fromkeys(same_as) | rest)[:-1]
@@ -100,5 +109,7 @@ def tail(pages: Sequence[NDArray[np.void]], omit_empty: bool = False) -> Iterato
     yield b"}}"
 
 
-def without_tiles(job_id: str, table: TableRecord) -> models.Manifest:
-    return models.Manifest.model_validate_json(b"".join([head(job_id, table), *tail([])]))
+def without_tiles(job_id: str, table: TableRecord, labelled_side: str | None = None) -> models.Manifest:
+    return models.Manifest.model_validate_json(
+        b"".join([head(job_id, table, labelled_side=labelled_side), *tail([])])
+    )

@@ -603,6 +603,11 @@ class Cohorts:
             AND a.label_digests::jsonb = b.label_digests::jsonb"""
         return bool(await self._database.run(sql, {"first": first, "second": second}))
 
+    async def with_marker_labels(self, *cohort_ids: str) -> set[str]:
+        """Returns those of these cohorts that have marker labels. Any may be a job's deleted input."""
+        sql = "SELECT id FROM cohorts WHERE id = ANY (%(ids)s) AND label_digests ->> 'markers' IS NOT NULL"
+        return {row["id"] for row in await self._database.run(sql, {"ids": list(cohort_ids)}, confirm=False)}
+
     async def visible(self, user: str) -> list[CohortRecord]:
         """Newest first. If there are too many, others' cohorts are left out before the user's own."""
         abridged = _RECORD.replace("facts", "coalesce(abridged_facts, facts) AS facts", 1)
