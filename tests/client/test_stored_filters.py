@@ -85,7 +85,8 @@ def test_a_stored_cohort_and_its_files_give_the_same_cohort_and_no_genotype_trav
     assert (derived.info.digest, derived.info.missing) == (expected.info.digest, expected.info.missing)
     ours, theirs = derived.labels(), expected.labels()
     assert ours.model_dump(exclude={"steps"}) == theirs.model_dump(exclude={"steps"})
-    assert [step for step in ours.steps if step.step != "stored"] == theirs.steps
+    read, uploader, opened, *filters = ours.steps
+    assert (uploader.step, opened.step) == ("client", "stored") and [read, *filters] == theirs.steps
     assert stored.filter(**options).id == derived.id, "the same choice takes no more room"
 
 
