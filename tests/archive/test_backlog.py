@@ -96,13 +96,6 @@ def test_the_tiles_of_many_tiny_tables_go_in_one_call_for_each_holder():
     assert [len(call.entries) for call in calls_at(backlog, 0)] == [8] * 8
 
 
-def test_a_reader_of_a_whole_table_yields_to_an_upload_too():
-    backlog = backlog_of(streams=16)
-    backlog.want([tile(number) for number in range(128)], 0)
-    backlog.yielding = True
-    assert [call.for_reader for call in calls_at(backlog, 0)] == [True] * 4
-
-
 def test_a_large_table_takes_few_calls_and_keeps_every_stream_busy_to_its_end():
     backlog, rounds = backlog_of(*map(tile, range(1024))), []
     while calls := calls_at(backlog, len(rounds) / 100):
@@ -120,22 +113,20 @@ def test_a_small_table_does_not_wait_behind_a_large_one():
     assert "small" in {entry.tile.table_id for call in calls_at(backlog, 0) for entry in call.entries}
 
 
-def test_a_readers_tile_starts_at_once_even_from_the_end_of_a_running_batch():
-    backlog = backlog_of(*map(tile, range(1024)))
-    last = calls_at(backlog, 0)[0].entries[-1].tile
-    assert calls_at(backlog, 0.01) == []
-    backlog.want([last], 0.01)
+def test_a_readers_tile_takes_the_next_free_stream():
+    backlog = backlog_of(*map(tile, range(1024)), *(tile(number, "other") for number in range(64)))
+    running = calls_at(backlog, 0)
+    backlog.want([tile(1000)], 0.01)
+    answer(backlog, running[:1], 0.01)
     [call] = calls_at(backlog, 0.01)
-    assert (call.holder, [entry.tile for entry in call.entries]) == (last.holders[0], [last])
+    assert call.awaited and [entry.tile for entry in call.entries] == [tile(1000)]
 
 
-def test_the_second_holder_is_asked_when_the_first_is_late_and_sooner_for_a_reader():
-    backlog = backlog_of(tile(0), tile(2))
-    backlog.want([tile(2)], 0)
-    assert [call.holder for call in calls_at(backlog, 0)] == ["w2", "w0"]
-    assert calls_at(backlog, 0.1) == []
-    answer(backlog, hedge := calls_at(backlog, 0.5), 0.55)
-    assert [call.holder for call in hedge + calls_at(backlog, 1.5)] == ["w3", "w1"]
+def test_the_second_holder_is_asked_when_the_first_is_late():
+    backlog = backlog_of(tile(0))
+    assert [call.holder for call in calls_at(backlog, 0)] == ["w0"]
+    assert calls_at(backlog, 0.5) == []
+    assert [call.holder for call in calls_at(backlog, 1.5)] == ["w1"]
     backlog.add(tile(8))
     assert [call.holder for call in calls_at(backlog, 1.6)] == ["w1"], "w0 is still late"
 
@@ -155,17 +146,15 @@ def test_a_tile_is_lost_only_when_both_holders_lack_it():
     assert [entry.tile for entry in backlog.plan(100)] == [tile(0)]
 
 
-def test_paused_holders_are_waited_for_but_not_by_a_reader_and_the_store_is_looked_at_first():
-    backlog = backlog_of(tile(0), tile(8), silent=frozenset({"w0", "w1"}))
-    assert calls_at(backlog, rules.READER_AWAY_S) == []
-    backlog.want([tile(8)], rules.READER_AWAY_S)
-    [look] = calls_at(backlog, rules.READER_AWAY_S)
-    answer(backlog, [look], rules.READER_AWAY_S, "lacking")
-    [lost] = backlog.plan(rules.READER_AWAY_S)
-    assert lost.tile == tile(8)
+def test_paused_holders_are_waited_for_and_the_store_is_looked_at_before_they_are_given_up():
+    backlog = backlog_of(tile(0), silent=frozenset({"w0", "w1"}))
+    assert calls_at(backlog, rules.AWAY_S - 1) == []
+    [look] = calls_at(backlog, rules.AWAY_S)
+    answer(backlog, [look], rules.AWAY_S, "lacking")
+    [lost] = backlog.plan(rules.AWAY_S)
+    assert lost.tile == tile(0)
     lost.reported_lost = True
-    answer(backlog, calls_at(backlog, rules.AWAY_S), rules.AWAY_S, "lacking")
-    assert [entry.tile for entry in backlog.plan(rules.AWAY_S)] == [tile(0)]
+    assert backlog.plan(rules.AWAY_S) == []
 
 
 def test_with_no_worker_left_the_coordinator_looks_in_the_store_and_gives_no_tile_up():
@@ -212,11 +201,10 @@ def test_holders_that_keep_failing_leave_the_streams_to_the_others_until_they_re
     assert "w0" in [call.holder for call in calls_at(backlog, 8.2)][1:]
 
 
-def test_during_an_upload_slow_holders_do_not_keep_a_reader_from_the_other_copies():
-    backlog = backlog_of(streams=16)
-    backlog.want([tile(number, holders=("w0", f"w{1 + number % 7}")) for number in range(40)], 0)
+def test_during_an_upload_a_slow_holder_does_not_keep_the_archive_from_the_other_copies():
+    backlog = backlog_of(*(tile(n, holders=("w0", f"w{1 + n % 7}")) for n in range(40)), streams=16)
     backlog.yielding = True
     assert [call.holder for call in calls_at(backlog, 0)] == ["w0"] * 4
-    others = calls_at(backlog, 0.5)
+    others = calls_at(backlog, 1.5)
     assert len(others) == 4 and "w0" not in {call.holder for call in others}
-    assert calls_at(backlog, 0.51) == []
+    assert calls_at(backlog, 1.51) == []

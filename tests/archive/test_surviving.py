@@ -114,27 +114,6 @@ def test_tiles_that_were_never_accepted_leave_their_maker_before_the_table_is_ar
     cluster.wait_for_state("live")
 
 
-def test_a_reader_does_not_wait_for_paused_holders(cluster: Cluster):
-    cohorts = upload(cluster)
-    with store_down(cluster):
-        job = done_but_unarchived(cluster, *cohorts)
-        files = {node.name: {path.name for path in tile_files(node, job=job)} for node in cluster.workers}
-        holders = (
-            [node for node in cluster.workers if name in files[node.name]]
-            for name in set().union(*files.values())
-        )
-        paused = min(holders, key=len)
-        for node in paused:
-            node.freeze()
-    try:
-        assert np.array_equal(job.result()[:], TABLE)
-        assert job.report()["epoch"] > 1
-    finally:
-        for node in paused:
-            node.thaw()
-    cluster.wait_for_state("live")
-
-
 def test_rotten_tiles_are_computed_again_unasked_and_by_the_other_coordinator(cluster: Cluster):
     cohorts = upload(cluster)
     with store_down(cluster):

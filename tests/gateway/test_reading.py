@@ -263,8 +263,8 @@ def test_readers_that_wait_for_lost_tiles_hold_up_no_other_table_of_their_user(c
         for path in tile_files(*cluster.workers, job=lost):
             path.unlink()
         waiting, wanted = (min(urls_of(cluster, job)) for job in (lost, sound))  # at the same gateway
-        readers = [threads.submit(get, waiting) for _ in range(2 * AT_ONCE_PER_USER)]
-        assert all(get(wanted).status_code == 200 for _ in range(20))
-        assert not any(reader.done() for reader in readers)
-        reopen(cluster, lost)
+        with cluster.holding():
+            readers = [threads.submit(get, waiting) for _ in range(2 * AT_ONCE_PER_USER)]
+            assert all(get(wanted).status_code == 200 for _ in range(20))
+            assert not any(reader.done() for reader in readers)
         assert {reader.result().status_code for reader in readers} == {200}

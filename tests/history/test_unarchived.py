@@ -7,6 +7,7 @@ from tests.history.unarchived import Round, recomputed, strike
 
 ROUNDS = (
     Round("freeze", 1, "empty disk", others=("coordinator",)),
+    Round("freeze", 3, "freeze", read_at_once=True),
     Round("kill", 2, "old disk"),
     Round("kill", 5, "kill", others=("coordinator", "head", "ledger")),
     Round("kill", 5, "empty disk", others=("coordinator",), again=True),

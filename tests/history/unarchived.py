@@ -32,6 +32,7 @@ class Round:
     kind: str
     others: tuple[str, ...] = ()  # roles that are killed with them
     again: bool = False  # they are struck once more, as soon as a table is being repaired
+    read_at_once: bool = False  # the tables are read while those workers and the store are still away
 
 
 class Hoarder:
@@ -136,8 +137,12 @@ def strike(cluster: Cluster, recorder: Recorder, absent: Node, rounds: Sequence[
                 jobs = hoarder.hoard(*cohorts)
                 victims = sorted(workers, key=lambda node: -len(list(node.dir.glob("*/tiles/*"))))
                 others = [node for role in each.others if role != "ledger" for node in cluster.role(role)]
-                with struck(recorder, "kill", others) if others else contextlib.nullcontext():
-                    bounce(recorder, each.kind, victims[: each.workers])
+                with (
+                    struck(recorder, "kill", others) if others else contextlib.nullcontext(),
+                    struck(recorder, each.kind, victims[: each.workers]),
+                ):
+                    for job in jobs if each.read_at_once else ():
+                        assert hoarder.user.read(job, timeout_s=120).ok
                 cluster.wait_for_state("live", *workers)  # by now a new coordinator has collected garbage
                 if (
                     "ledger" in each.others

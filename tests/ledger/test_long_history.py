@@ -201,6 +201,8 @@ async def work(desk: Desk, ledger: Ledger) -> None:
     await ledger.tables.span(BUSIEST, done, 0, 3)
     await ledger.tables.digests(done)
     await ledger.segments.want(done, [2])
+    assert await ledger.archive.late() and await ledger.tables.is_readable(done)
+    await ledger.tables.reopen_late(done, late=["maker"], answering=["maker", "checker"])
     await ledger.segments.why_beyond_repair(done)
     await ledger.segments.announce_gateway("one", "start")
     await ledger.tables.reopen_unarchived(done, table.tiles[2:])

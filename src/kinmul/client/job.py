@@ -167,6 +167,8 @@ class Job(Generic[ResultT]):
             info = self.info
             if watch:
                 watch(info)
+            if outcome.readable and not flags["archived"]:
+                return outcome
             if info.state == "done" and not info.repairing:
                 if not flags["archived"] or info.tiles.archived == info.tiles.total:
                     return outcome

@@ -7,7 +7,8 @@ from kinmul.ledger.records.segments import Segments
 from kinmul.protocol.bundles import BUNDLE_BYTES, pack
 
 ROUTES = "/tables/{table}/bundle/{tiles}", "/tables/{table}/bundle/{start}/{stop}"
-WAIT_S = 0.5  # for silent holders. The reader then asks for each lacking tile, and learns the cause
+# For a segment to be computed again. The reader then asks for each lacking tile, and learns the cause.
+WAIT_S = 1.5
 
 
 async def read(segments: Segments, reader: Reader, path: Mapping[str, str]) -> bytes:

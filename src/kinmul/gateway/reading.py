@@ -1,4 +1,9 @@
-"""Reading parts of segments from whichever holder answers first, or from the store."""
+"""Reading parts of segments from whichever holder answers first, or from the store.
+
+A request that is late at all of a segment's holders stays open. The ledger is told, so that a coordinator has
+the segment computed again (`coordinator/results/late_reads.py`). As soon as the ledger names another place,
+that is asked too, and the first answer wins.
+"""
 
 import asyncio
 import contextlib
@@ -6,8 +11,9 @@ import itertools
 import math
 import random
 import time
-from collections import defaultdict
-from collections.abc import Hashable, Iterable, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Callable, Hashable, Iterable, Sequence
+from functools import partial
 from http import HTTPStatus
 from typing import cast
 
@@ -22,8 +28,9 @@ from kinmul.store import keys
 from kinmul.store.client import Mismatch, Missing, Store
 
 LATE_S = 0.05  # after which the second holder is asked too
-SILENT_S = 1.0  # after which the ledger is asked again where the segment lies
-LOOK_AGAIN_S = 0.1
+ALL_LATE_S = 0.5  # beyond the usual time, from when the last holder was asked. The ledger is then told
+SILENT_S = 1.0  # after which a request to silent holders fails, and may be made afresh
+LOOK_AGAIN_S = 0.1  # between looks at where the ledger says that a segment lies
 PARTS_PER_REQUEST = 64  # to a holder. Their names must fit the request's first line
 GAP_BYTES = MIB // 2  # between two parts of an object, which take less time to read than a request does
 THREADED_BYTES = MIB // 4  # parts that are larger, on average, are hashed beside the event loop
@@ -42,6 +49,63 @@ class Wanted:
         self.part = segment.whole if tile is None else segment.part_of(tile)
 
 
+class _Read:
+    """The state of one call. A part goes by its position in `wanted`, and may have several requests."""
+
+    def __init__(self, wanted: Sequence[Wanted]) -> None:
+        self.wanted = list(wanted)  # each with the latest place that is known
+        self.outcomes: list[Outcome] = [b"" if each.tile is None else EMPTY_TILE for each in wanted]
+        self.open = {at for at, each in enumerate(wanted) if each.part.size}  # without a final outcome
+        self.requests = Counter[int]()  # for each part, those that have not ended
+        # The open parts for which there is nobody left to ask, each with the looks that it has waited since.
+        # Looks are counted, and not seconds, so that a pause of this process is not blamed on the holders.
+        self.looks: dict[int, int] = {}
+        self.streams: set[asyncio.Task[None]] = set()
+        self.ended: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+
+    def asked_everyone(self, parts: dict[int, Wanted]) -> None:
+        for at, each in parts.items():
+            if at in self.open and self.wanted[at].segment.copies == each.segment.copies:
+                self.looks.setdefault(at, 0)
+
+    def note(self, parts: dict[int, Wanted], outcomes: Sequence[Outcome]) -> None:
+        """Takes the outcomes of one request. `Unavailable` leaves a part open."""
+        self.requests.subtract(parts.keys())
+        for at, outcome in zip(parts, outcomes, strict=True):
+            if at in self.open:
+                self.outcomes[at] = outcome
+                if not isinstance(outcome, Unavailable):
+                    self.open.remove(at)
+                    self.looks.pop(at, None)
+        self.asked_everyone(parts)
+        if not (self.open or self.ended.done()):
+            self.ended.set_result(None)
+
+    def relocate(self, latest: dict[int, StoredSegment]) -> list[int]:
+        """Takes the ledger's segments, by their first tiles. Returns the parts that have a new place."""
+        moved = []
+        for at in list(self.looks):
+            before = self.wanted[at]
+            if segment := latest.get(before.segment.tile):
+                self.wanted[at] = Wanted(segment, before.tile)
+                if segment.copies != before.segment.copies:
+                    del self.looks[at]
+                    moved.append(at)
+        return moved
+
+    def watch(self, task: asyncio.Task[None]) -> None:
+        """The task is cancelled at the end of the read, and an error of its own ends the read."""
+
+        def pass_on(_: object) -> None:
+            self.streams.discard(task)
+            error = None if task.cancelled() else task.exception()
+            if error and not self.ended.done():
+                self.ended.set_exception(error)
+
+        self.streams.add(task)
+        task.add_done_callback(pass_on)
+
+
 class Reader:
     """All bytes that it returns have their digest. One call reads one table."""
 
@@ -52,44 +116,73 @@ class Reader:
         self._policy = Policy("holder", min_delay_s=LATE_S, burst=2 * AT_ONCE, in_flight=http.MAX_ASKING)
 
     async def read(self, wanted: Sequence[Wanted], wait_s: float) -> list[Outcome]:
-        """Waits so long for segments that no holder sends: they may be archived or made again meanwhile."""
-        deadline, wanted = time.monotonic() + wait_s, list(wanted)
-        outcomes = await self.read_once(wanted)
-        while late := [at for at, outcome in enumerate(outcomes) if isinstance(outcome, Unavailable)]:
-            table_id, names = wanted[0].segment.table_id, [wanted[at].segment.tile for at in late]
-            await self._segments.want(table_id, names)
-            if time.monotonic() >= deadline:
-                break
-            latest = {each.tile: each for each in await self._segments.named(table_id, names)}
-            if not latest:
-                raise Missing("the table was deleted")
-            if all(latest[wanted[at].segment.tile] == wanted[at].segment for at in late):
-                await asyncio.sleep(LOOK_AGAIN_S)
-            again = [Wanted(latest[wanted[at].segment.tile], wanted[at].tile) for at in late]
-            for at, each, outcome in zip(late, again, await self.read_once(again), strict=True):
-                wanted[at], outcomes[at] = each, outcome
-        return outcomes
+        """Follows segments that are archived or computed again meanwhile. Retries for `wait_s` seconds."""
+        read = _Read(wanted)
+        if not read.open:
+            return read.outcomes
+        first = self._ask(read, read.open)
+        read.watch(asyncio.create_task(self._follow(read, first, time.monotonic() + wait_s)))
+        try:
+            await read.ended
+        finally:
+            for task in read.streams:
+                task.cancel()
+        return read.outcomes
 
     async def read_once(self, wanted: Sequence[Wanted]) -> list[Outcome]:
-        """Parts that lie in one object, or with the same holders, share a request."""
-        outcomes: list[Outcome] = [b"" if each.tile is None else EMPTY_TILE for each in wanted]
-        requests = iter(_requests(wanted))
+        """Asks only at the places given, and tells the ledger nothing."""
+        read = _Read(wanted)
+        await asyncio.gather(*self._ask(read, read.open))
+        return read.outcomes
+
+    async def _follow(self, read: _Read, first: list[asyncio.Task[None]], deadline: float) -> None:
+        """Makes further requests for the open parts, until none is under way after the deadline."""
+        await asyncio.wait(first, timeout=LOOK_AGAIN_S)
+        while time.monotonic() < deadline or any(read.requests[at] for at in read.open):
+            moved = []
+            with contextlib.suppress(Unavailable):  # the holders may answer while the ledger is away
+                moved = await self._look(read) if read.looks else []
+            failed = [at for at in read.looks if not read.requests[at]] if time.monotonic() < deadline else []
+            self._ask(read, moved + failed)
+            await asyncio.sleep(LOOK_AGAIN_S)
+        if not read.ended.done():
+            read.ended.set_result(None)
+
+    async def _look(self, read: _Read) -> list[int]:
+        """Tells the ledger which segments are late. Returns the parts that it now has at another place."""
+        table_id, late_s = read.wanted[0].segment.table_id, ALL_LATE_S + self._policy.hedge_delay_s
+        waiting = {at: read.wanted[at].segment for at in read.looks}
+        late = [each for at, each in waiting.items() if read.looks[at] * LOOK_AGAIN_S >= late_s]
+        read.looks = {at: looks + 1 for at, looks in read.looks.items()}
+        if held := [each.tile for each in late if not each.is_archived]:
+            await self._segments.want(table_id, held)
+        latest = await self._segments.named(table_id, list({each.tile for each in waiting.values()}))
+        if not latest:
+            raise Missing("the table was deleted")
+        return read.relocate({each.tile: each for each in latest})
+
+    def _ask(self, read: _Read, asked: Iterable[int]) -> list[asyncio.Task[None]]:
+        """Starts requests for these parts. Those in one object, or with the same holders, share one."""
+        requests = [{at: read.wanted[at] for at in places} for places in _requests(read.wanted, asked)]
+        read.requests.update(itertools.chain.from_iterable(requests))
+        waiting = iter(requests)
 
         async def stream() -> None:
-            for places in requests:
-                some = [wanted[at] for at in places]
-                found: Sequence[Outcome]
-                try:
-                    found = await (self._from_store if some[0].segment.is_archived else self._from_holders)(
-                        some
-                    )
-                except (Corrupt, Unavailable) as error:
-                    found = [error] * len(some)
-                for at, outcome in zip(places, found, strict=True):
-                    outcomes[at] = outcome
+            for parts in waiting:
+                read.note(parts, await self._fetch(list(parts.values()), partial(read.asked_everyone, parts)))
 
-        await asyncio.gather(*(stream() for _ in range(min(AT_ONCE, len(wanted)))))
-        return outcomes
+        streams = [asyncio.create_task(stream()) for _ in requests[:AT_ONCE]]
+        for task in streams:
+            read.watch(task)
+        return streams
+
+    async def _fetch(self, wanted: Sequence[Wanted], asked_everyone: Callable[[], None]) -> list[Outcome]:
+        try:
+            if wanted[0].segment.is_archived:
+                return await self._from_store(wanted)
+            return await self._from_holders(wanted, asked_everyone)
+        except (Corrupt, Unavailable) as error:
+            return [error] * len(wanted)
 
     async def _from_store(self, wanted: Sequence[Wanted]) -> list[Outcome]:
         """`wanted` are in the order of one object."""
@@ -100,11 +193,17 @@ class Reader:
         rotten = Mismatch(f"the store has {key}, but it fails its hash")
         return [rotten if each is None else each for each in found]
 
-    async def _from_holders(self, wanted: Sequence[Wanted]) -> list[Outcome]:
+    async def _from_holders(
+        self, wanted: Sequence[Wanted], asked_everyone: Callable[[], None]
+    ) -> list[Outcome]:
         segment = wanted[0].segment
+        unasked = set(segment.holders.values())
         names = ",".join(f"{each.segment.digest}.{each.part.start}.{each.part.size}" for each in wanted)
 
         async def send(attempt: Attempt) -> list[Outcome]:
+            unasked.discard(attempt.endpoint)
+            if not unasked:
+                asked_everyone()
             reply = await self._workers.request(attempt, "GET", f"/segments/{segment.table_id}/{names}")
             starts = itertools.accumulate((each.part.size for each in wanted[:-1]), initial=0)
             found = await _checked(bytes(reply.body), starts, wanted)
@@ -123,13 +222,12 @@ class Reader:
         )
 
 
-def _requests(wanted: Sequence[Wanted]) -> list[list[int]]:
-    """The positions of the parts that each request fetches. An empty part needs none."""
+def _requests(wanted: Sequence[Wanted], asked: Iterable[int]) -> list[list[int]]:
+    """The positions of the parts that each request fetches, for those at the positions `asked`."""
     by_source: dict[Hashable, list[int]] = defaultdict(list)
-    for at, each in enumerate(wanted):
-        if each.part.size:
-            segment = each.segment
-            by_source[segment.place if segment.is_archived else frozenset(segment.holders)].append(at)
+    for at in sorted(asked):
+        segment = wanted[at].segment
+        by_source[segment.place if segment.is_archived else frozenset(segment.holders)].append(at)
     requests = []
     for source, places in by_source.items():
         if isinstance(source, tuple):

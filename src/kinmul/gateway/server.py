@@ -104,7 +104,7 @@ class Gateway:
             wanted = [Wanted(found[0], int(path["tile"]))]
             async with self._turns[user]:
                 with self.read_times.measuring():
-                    [outcome] = await self._reader.read_once(wanted)
+                    [outcome] = await self._reader.read(wanted, wait_s=0)
                 if isinstance(outcome, bytes):
                     return await http.send(request, http.Reply(HTTPStatus.OK, outcome, _HEADERS))
             if isinstance(outcome, Corrupt) or time.monotonic() >= deadline:

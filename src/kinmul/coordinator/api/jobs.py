@@ -129,6 +129,8 @@ async def get_job(
     job, more = await _awaited(service, whose, job_id, min(wait, models.MAX_WAIT_S), archived), b""
     if result and whose and job.state == "done" and not job.repairing:
         more = await first_reading(service, whose, job, request.url.hostname)
+    elif result and job.repairing and await service.ledger.tables.is_readable(job.table_id):
+        more = b'"readable":true,'
     body = b"{" + more + report(service, job).model_dump_json().encode()[1:]
     return Response(body, media_type="application/json")
 

@@ -18,6 +18,7 @@ from kinmul.ledger import Ledger
 from kinmul.ledger.records.ownership import Claim, Fenced, JobProgress
 from kinmul.planning import costs
 from kinmul.planning.memory import LARGEST_SEGMENT
+from kinmul.planning.pool import WorkerView
 from kinmul.pool.sessions import Pool, WorkerSession
 from kinmul.protocol import vouchers
 from kinmul.protocol.tasks import Address, Check, Fault, JobAssignment, Load, Outcome, slots_named
@@ -131,9 +132,7 @@ class OwnedJob:
             if not self._pool.live_count:
                 return
             claim, self._survey_at = self.claim, now + SURVEY_EVERY_S
-            workers = self._pool.views(
-                self._pool.shortlist(panel_of(claim.plan), claim.plan.slots), claim.rank
-            )
+            workers = self._first_workers()
             self._job = JobScheduler(
                 claim.table_id,
                 claim.epoch,
@@ -252,8 +251,20 @@ class OwnedJob:
             raise RuntimeError("a job without workers cannot hear from one")
         return self._job
 
+    def _first_workers(self) -> list[WorkerView]:
+        """A repair begins without its segments' former holders, if two other machines can do the work."""
+        claim = self.claim
+        workers = self._views(self._pool.shortlist(panel_of(claim.plan), claim.plan.slots))
+        others = [each for each in workers if each.name not in claim.former_holders]
+        return others if len({each.machine for each in others if each.live}) >= 2 else workers
+
+    def _views(self, names: list[str]) -> list[WorkerView]:
+        """Former holders count as slow, so that they are asked last."""
+        views, former = self._pool.views(names, self.claim.rank), self.claim.former_holders
+        return [msgspec.structs.replace(each, slow=True) if each.name in former else each for each in views]
+
     def _survey(self) -> PoolSeen:
-        return PoolSeen(self._pool.views(self._pool.sample(), self.claim.rank), self._pool.topology.machines)
+        return PoolSeen(self._views(self._pool.sample()), self._pool.topology.machines)
 
     def _outranked(self, job: JobScheduler) -> Outranked:
         sessions = (self._pool.sessions.get(slot.name) for slot in job.state.slots)

@@ -15,7 +15,7 @@ from collections.abc import Awaitable, Callable, Iterable, Sequence
 import msgspec
 
 from kinmul.config import Config
-from kinmul.coordinator.results import second_racks
+from kinmul.coordinator.results import late_reads, second_racks
 from kinmul.coordinator.results.backlog import RELAY, Backlog, Call, Entry
 from kinmul.coordinator.results.losses import Losses
 from kinmul.coordinator.results.pacing import Pace
@@ -92,7 +92,7 @@ class Archiver:
         """Call it once the pool is known, since a holder that is not in it counts as gone."""
         self._running = True
         steps = self._follow_ledger, self._keep_planning, self._look_for_uploads, self._release, self._spread
-        await asyncio.gather(*map(_keep_doing, steps))
+        await asyncio.gather(*map(_keep_doing, (*steps, self._pass_late_holders)))
 
     @property
     def is_anyone_uploading(self) -> bool:
@@ -149,6 +149,13 @@ class Archiver:
         """By itself, since the rest waits for marks, and those are slowest just when uploads are."""
         await asyncio.sleep(UPLOADS_EVERY_S if self._backlog.tables else 2 * UPLOADS_EVERY_S)
         self._backlog.yielding = await self._ledger.archive.is_anyone_uploading()
+
+    async def _pass_late_holders(self) -> None:
+        """By itself and for all tables, since a reader must wait neither for the store nor for a lease."""
+        busy = self._backlog.tables or any(session.holdings for session in self._pool.sessions.values())
+        await asyncio.sleep(BUSY_S if busy else IDLE_S / 2)
+        if await late_reads.compute_again(self._ledger, self._pool):
+            self._reopened()
 
     async def _spread(self) -> None:
         await asyncio.sleep(SPREAD_EVERY_S)

@@ -22,13 +22,13 @@ from kinmul.protocol.segments import EMPTY_TILE_DIGEST
 from kinmul.protocol.tiles import Copied
 
 BATCH_TILES, BATCH_BYTES = 16, 8 * MIB  # about a second of one stream, since a batch cannot be called back
-READER_BATCH_TILES = 2
 STREAM_BYTES, WIDEST_CALL = 2 * MIB, 4  # an object takes a stream for each so many bytes, up to so many
-CALLS_PER_HOLDER = 4  # in the background, and as many again for readers
+CALLS_PER_HOLDER = 4
 # A call is late after this much, plus three times its tiles' usual time. The other holder is then asked.
-LATE_S, READER_LATE_S, LATE_FACTOR = 1.0, 0.15, 3
+LATE_S, LATE_FACTOR = 1.0, 3
 # A holder that has been silent for so long is given up. That costs only the time to compute its tiles again.
-AWAY_S, READER_AWAY_S = 30.0, 3.0
+AWAY_S = 30.0
+UNRELAYED_S = 3.0  # likewise for holders that answer, but send a tile neither to the store nor to the gateway
 RETRY_S = 0.5
 LOOK_S = 5.0  # between looks for a tile in the store, while no worker answers
 YIELDING_SHARE = 0.25  # of the streams, for tiles that no job waits for, while a cohort is being uploaded
@@ -50,14 +50,12 @@ class Entry:
     look_at: float = 0
     wanted_until: float = 0
     pack_at: float | None = None  # when it is to be packed, together with the others that wait by then
-    place: int = 0  # in the request of the reader that wants it
 
 
 @dataclass(eq=False, slots=True)
 class Call:
     holder: str
     entries: list[Entry]
-    for_reader: bool
     awaited: bool = False
     packed: bool = False
     only_looks: bool = False  # no worker answered, so a tile that is not in the store is not lost yet
@@ -82,7 +80,6 @@ class Backlog:
         self._planned: deque[Call] = deque()
         self._tile_s = 0.03  # the usual time to copy a tile of up to `STREAM_BYTES`
         self._hurried_until: dict[str, float] = {}
-        self._read_until: dict[str, float] = {}
         self._answering: Set[str] = set()
         self._in_order: list[str] = []  # the same, once they are needed so
         self._listed: Set[str] = set()
@@ -105,14 +102,11 @@ class Backlog:
             known.tile = replace(known.tile, holders=tile.holders)  # see `second_racks`
         return known
 
-    def want(self, tiles: Sequence[UnarchivedTile], now: float) -> list[Entry]:
-        """A reader waits for these, in this order. The rest of their table goes next."""
-        entries = [self.add(tile) for tile in tiles]
-        for place, entry in enumerate(entries):
-            entry.place = min(place, entry.place) if entry.wanted_until > now else place
-            entry.wanted_until = now + WANTED_S
-        self._read_until |= dict.fromkeys({tile.table_id for tile in tiles}, now + WANTED_S)
-        return entries
+    def want(self, tiles: Sequence[UnarchivedTile], now: float) -> None:
+        """Puts these tiles first, and their table next. A reader's gateway may reach only the store."""
+        for tile in tiles:
+            self.add(tile).wanted_until = now + WANTED_S
+        self.hurry({tile.table_id for tile in tiles}, now)
 
     def hurry(self, table_ids: Iterable[str], now: float) -> None:
         self._hurried_until |= dict.fromkeys(table_ids, now + WANTED_S)
@@ -120,7 +114,7 @@ class Backlog:
     @property
     def is_hurried(self) -> bool:
         """Whether a job or a reader waits for one of the tables."""
-        return bool(self._hurried_until or self._read_until)
+        return bool(self._hurried_until)
 
     @property
     def is_held_back(self) -> bool:
@@ -129,8 +123,7 @@ class Backlog:
 
     def keep_only(self, table_ids: Set[str], now: float) -> None:
         self._hurried_until = {each: until for each, until in self._hurried_until.items() if until > now}
-        self._read_until = {each: until for each, until in self._read_until.items() if until > now}
-        for table_id in self.tables.keys() - table_ids - self._hurried_until.keys() - self._read_until.keys():
+        for table_id in self.tables.keys() - table_ids - self._hurried_until.keys():
             del self.tables[table_id]
 
     def drop(self, table_ids: Set[str]) -> None:
@@ -153,66 +146,58 @@ class Backlog:
     def plan(self, now: float) -> list[Entry]:
         """Plans the next calls afresh. Returns the tiles that have to be computed again."""
         late = {call.holder for call in self._calls if now > call.late_at} - {RELAY}
-        if max(self._failing_calls().values(), default=0) >= FAILING_SHARE * self._streams:
+        if self._failing_calls() >= FAILING_SHARE * self._streams:
             late |= self._failing
-        for_readers: list[tuple[Entry, str]] = []
+        wanted_first: list[tuple[Entry, str]] = []
         others: list[tuple[Entry, str]] = []
         lost, to_pack = [], defaultdict[str, list[Entry]](list)
         for entry in self._in_turn(now):
             wanted = entry.wanted_until > now
-            if entry.stored or any(now < call.late_at and call.for_reader >= wanted for call in entry.calls):
+            if entry.stored or any(now < call.late_at for call in entry.calls):
                 continue
             if entry.pack_at is not None and not wanted:
                 to_pack[entry.tile.table_id] += [] if entry.calls else [entry]
                 continue
-            holders = self._sources(entry, wanted, now)
+            holders = self._sources(entry, now)
             entry.stuck = not holders
-            if holder := self._choose(entry, holders, late, wanted, now):
-                (for_readers if wanted else others).append((entry, holder))
-            elif not holders and not entry.reported_lost and self._is_lost(entry, wanted, now):
+            if holder := self._choose(entry, holders, late, now):
+                (wanted_first if wanted else others).append((entry, holder))
+            elif not holders and not entry.reported_lost and self._is_lost(entry, now):
                 lost.append(entry)
-        for_readers.sort(key=lambda pair: pair[0].place)
-        self._planned = deque(self._batches(for_readers, for_reader=True))
+        self._planned = deque(self._batches(wanted_first))
         self._planned += (call for entries in to_pack.values() for call in self._packs(entries, now))
-        self._planned += self._batches(others, for_reader=False)
+        self._planned += self._batches(others)
         return lost
 
     def start(self, now: float) -> list[Call]:
-        """The planned calls for which there is a stream now. Readers have as many again of their own."""
+        """The planned calls for which there is a stream now."""
         counted = [call for call in self._calls if call.holder in self._answering or call.holder == RELAY]
-        failing = self._failing_calls()
-        streams: Counter[bool] = Counter()
-        for call in counted:
-            streams[call.for_reader] += self._streams_of(call, now) * (call.holder not in self._failing)
-        at_holder = Counter((call.holder, call.for_reader) for call in counted)
+        sound = [call for call in counted if call.holder not in self._failing]
+        streams, failing = sum(self._streams_of(call, now) for call in sound), self._failing_calls()
+        at_holder = Counter(call.holder for call in counted)
         # Late calls do not count towards a smaller share, or one slow holder could take all of that.
-        late: Counter[bool] = Counter()
-        for call in (each for each in counted if now > each.late_at and each.holder not in self._failing):
-            late[call.for_reader] += self._streams_of(call, now)
+        late = sum(self._streams_of(call, now) for call in sound if now > call.late_at)
         started, passed = [], []
-        while self._planned and (self._planned[0].for_reader or streams.total() < self._streams):
+        while self._planned and streams < self._streams:
             call = self._planned.popleft()
-            place = call.holder, call.for_reader
-            hurried = self._is_hurried(call, now)
-            call.awaited = call.for_reader or hurried
-            most = self._streams * (YIELDING_SHARE if self.yielding and not hurried else 1)
+            call.awaited = self._is_hurried(call, now)
+            most = self._streams * (YIELDING_SHARE if self.yielding and not call.awaited else 1)
             paced = self._streams if call.awaited else max(2 * WIDEST_CALL, self._streams * self.share)
             # Late writes may all be waiting at one slow disk, so they make room for only so many others.
-            most = min(
-                self._streams, 2 * paced, min(most, paced) + (late[True] if call.for_reader else late.total())
-            )
-            count = failing if call.holder in self._failing else streams
+            is_full = streams >= min(self._streams, 2 * paced, min(most, paced) + late)
+            is_failing = call.holder in self._failing
             if (
-                (is_full := (streams[True] if call.for_reader else streams.total()) >= most)
-                or at_holder[place] >= CALLS_PER_HOLDER
-                or (count is failing and failing[call.for_reader] >= FAILING_SHARE * self._streams)
+                is_full
+                or at_holder[call.holder] >= CALLS_PER_HOLDER
+                or (is_failing and failing >= FAILING_SHARE * self._streams)
             ):
                 passed.append(call)
-                if is_full and not (call.packed or self._goes_first(call.entries[0].tile.table_id, now)):
+                if is_full and not (call.packed or call.awaited):
                     break  # none of the rest is more urgent
             elif self._begin(call, now):
-                count[call.for_reader] += 1 if count is failing else self._streams_of(call, now)
-                at_holder[place] += 1
+                failing += is_failing
+                streams += 0 if is_failing else self._streams_of(call, now)
+                at_holder[call.holder] += 1
                 started.append(call)
         self._planned.extendleft(reversed(passed))
         return started
@@ -250,7 +235,7 @@ class Backlog:
         """Holders that keep sending the tile neither to the store nor here are taken to lack it."""
         self._retry_at[RELAY] = now + RETRY_S
         entry.unrelayed_since = min(entry.unrelayed_since, now)
-        if now - entry.unrelayed_since >= READER_AWAY_S:
+        if now - entry.unrelayed_since >= UNRELAYED_S:
             entry.lacking |= {RELAY, *self._failing.intersection(self._answering, entry.tile.holders)}
 
     def _is_hurried(self, call: Call, now: float) -> bool:
@@ -258,17 +243,13 @@ class Backlog:
 
     def _streams_of(self, call: Call, now: float) -> int:
         """What somebody waits for may fill the store's queue."""
-        if call.for_reader or self._is_hurried(call, now):
+        if self._is_hurried(call, now):
             return 1
         return min(WIDEST_CALL, round(max(call.sizes)))
 
-    def _failing_calls(self) -> Counter[bool]:
-        """By whether they are for a reader."""
+    def _failing_calls(self) -> int:
         failing = self._failing.intersection(self._answering)
-        return Counter(call.for_reader for call in self._calls if call.holder in failing)
-
-    def _goes_first(self, table_id: str, now: float) -> bool:
-        return max(self._hurried_until.get(table_id, 0), self._read_until.get(table_id, 0)) > now
+        return sum(call.holder in failing for call in self._calls)
 
     def _in_turn(self, now: float) -> Iterator[Entry]:
         """Tables take turns, so that a small one does not wait behind a large one."""
@@ -276,11 +257,11 @@ class Backlog:
             tables = [
                 table.values()
                 for table_id, table in self.tables.items()
-                if self._goes_first(table_id, now) == first
+                if (self._hurried_until.get(table_id, 0) > now) == first
             ]
             yield from filter(None, itertools.chain.from_iterable(itertools.zip_longest(*tables)))
 
-    def _sources(self, entry: Entry, wanted: bool, now: float) -> list[str]:
+    def _sources(self, entry: Entry, now: float) -> list[str]:
         """Once its holders are given up, any worker can look whether one left the tile in the store.
 
         While no worker answers, this coordinator looks.
@@ -290,7 +271,7 @@ class Backlog:
         holders = [
             name for name in entry.tile.holders if name in self._answering and name not in entry.lacking
         ]
-        if not (holders or entry.lacking) and self._are_given_up(entry, wanted, now):
+        if not (holders or entry.lacking) and self._are_given_up(entry, now):
             holders = self._lookers(entry)
         return [*holders, RELAY] if holders and self._failing.issuperset(holders) else holders
 
@@ -300,40 +281,37 @@ class Backlog:
         at = xxh3_64_intdigest("".join(entry.tile.holders[:1]).encode()) % max(1, len(names) - 1)
         return names[at : at + 2]
 
-    def _choose(
-        self, entry: Entry, holders: list[str], late: Set[str], wanted: bool, now: float
-    ) -> str | None:
+    def _choose(self, entry: Entry, holders: list[str], late: Set[str], now: float) -> str | None:
         """Every coordinator prefers the first holder, so that one worker sends the tile, and only once."""
-        asked = {call.holder for call in entry.calls if call.for_reader >= wanted}
+        asked = {call.holder for call in entry.calls}
         free = [name for name in holders if name not in asked and self._retry_at.get(name, 0) <= now]
         return min(free, key=late.__contains__, default=None)
 
-    def _is_lost(self, entry: Entry, wanted: bool, now: float) -> bool:
-        return bool(entry.lacking) and self._are_given_up(entry, wanted, now)
+    def _is_lost(self, entry: Entry, now: float) -> bool:
+        return bool(entry.lacking) and self._are_given_up(entry, now)
 
-    def _are_given_up(self, entry: Entry, wanted: bool, now: float) -> bool:
-        limit_s = READER_AWAY_S if wanted else AWAY_S
+    def _are_given_up(self, entry: Entry, now: float) -> bool:
         return all(
             name in entry.lacking
             or name not in self._listed
-            or now - self._silent_since.get(name, now) >= limit_s
+            or now - self._silent_since.get(name, now) >= AWAY_S
             for name in entry.tile.holders
         )
 
-    def _batches(self, chosen: list[tuple[Entry, str]], *, for_reader: bool) -> Iterator[Call]:
+    def _batches(self, chosen: list[tuple[Entry, str]]) -> Iterator[Call]:
         """Batches shrink with the backlog, so that all streams are busy until its end.
 
         Small tiles go together all the same, since a call costs more than they do.
         """
-        most = min(READER_BATCH_TILES if for_reader else BATCH_TILES, len(chosen) // (2 * self._streams))
+        most = min(BATCH_TILES, len(chosen) // (2 * self._streams))
         filling: dict[str, Call] = {}
         for entry, holder in chosen:
             call, size = filling.get(holder), max(1, entry.tile.size_bytes)
-            fewest = 0 if for_reader else min(BATCH_TILES, SMALL_BYTES // size)
+            fewest = min(BATCH_TILES, SMALL_BYTES // size)
             if call and len(call.entries) < max(fewest, min(most, BATCH_BYTES // size)):
                 call.entries.append(entry)
             else:
-                filling[holder] = Call(holder, [entry], for_reader)
+                filling[holder] = Call(holder, [entry])
                 yield filling[holder]
 
     def _packs(self, entries: list[Entry], now: float) -> Iterator[Call]:
@@ -343,7 +321,7 @@ class Backlog:
         while entries:
             sizes = itertools.accumulate(each.tile.size_bytes for each in entries[:PACK_SEGMENTS])
             count = sum(size <= BATCH_BYTES for size in sizes)
-            yield Call(RELAY, entries[:count], for_reader=False, packed=True)
+            yield Call(RELAY, entries[:count], packed=True)
             entries = entries[count:]
 
     def _begin(self, call: Call, now: float) -> bool:
@@ -351,8 +329,7 @@ class Backlog:
         if not call.entries:
             return False
         call.only_looks = not self._answering
-        least_s = READER_LATE_S if call.for_reader else LATE_S
-        call.began, call.late_at = now, now + least_s + LATE_FACTOR * self._tile_s * sum(call.sizes)
+        call.began, call.late_at = now, now + LATE_S + LATE_FACTOR * self._tile_s * sum(call.sizes)
         self._calls.add(call)
         for entry in call.entries:
             entry.calls.append(call)

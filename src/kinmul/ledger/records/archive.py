@@ -4,6 +4,7 @@ from collections.abc import Collection, Mapping, Sequence
 
 import msgspec
 
+from kinmul.analyses.kinds import OF_SEVERAL_STEPS
 from kinmul.config import Config
 from kinmul.ledger.connect import current_connection
 from kinmul.ledger.database import Database, as_json
@@ -30,6 +31,14 @@ class UnarchivedTile(msgspec.Struct, frozen=True):
     wanted: bool = False  # by a reader who could not get it from its holders
     pack: str | None = None  # once it is stored with others: their object's digest, and its place in that
     start: int = 0
+
+
+class LateSegment(msgspec.Struct, frozen=True):
+    """One for which a reader's request is late at all of its holders."""
+
+    table_id: str
+    holders: tuple[str, ...]
+    only_if_down: bool  # it is computed again only if none of its holders answers
 
 
 class UnarchivedTable(msgspec.Struct, frozen=True):
@@ -95,6 +104,17 @@ SELECT behind.*, page.* FROM behind, share, LATERAL (
                 WHERE job_id = job AND tile > coalesce((%(after)s::jsonb ->> id)::int, -1)
                     AND id <> ALL (%(skip)s::text[])
                 ORDER BY tile LIMIT most)) AS listed) AS found) AS page
+"""
+
+# A job of several steps can only be repeated as a whole, which is too dear for a mere delay.
+_LATE = f"""
+SELECT DISTINCT table_id, holders, again OR has_steps AS only_if_down FROM wanted_segments AS wanted,
+    LATERAL (SELECT id || attempt AS table_id, plan -> 'reducer' ->> 'kind' = ANY (%(analyses)s::text[])
+        AS has_steps FROM jobs WHERE id = job_id AND {_BEHIND} AND error IS NULL OFFSET 0) AS job,
+    LATERAL (SELECT holders, again FROM unarchived_segments
+        WHERE job_id = wanted.job_id AND tile = wanted.tile OFFSET 0) AS held
+WHERE until > now()
+    AND (SELECT good FROM segments WHERE job_id = wanted.job_id AND tile = wanted.tile OFFSET 0)
 """
 
 _OF_THESE_JOBS = "id = ANY (%(ids)s::text[])"
@@ -176,6 +196,11 @@ class Archive:
         return await self._database.read(
             UnarchivedTable, _BACKLOG, values | {"archiver": archiver, "able": able}
         )
+
+    async def late(self) -> list[LateSegment]:
+        """The segments that readers wait for, and that are not being computed again yet."""
+        rows = await self._database.run(_LATE, {"analyses": list(OF_SEVERAL_STEPS)}, confirm=False)
+        return msgspec.convert(rows, list[LateSegment])
 
     async def is_anyone_uploading(self) -> bool:
         """An upload touches its row once a second for as long as it confirms chunks."""

@@ -40,6 +40,7 @@ class Claim(msgspec.Struct, frozen=True):
     owner: str | None = None
     size_class: int = 0
     lost: tuple[tuple[int, ...], ...] = ()  # the tiles of each segment that is to be made again as it was
+    former_holders: frozenset[str] = frozenset()  # of those segments. They may be frozen or on slow links
     attempt: str = ""
     stripes_shown: int = 0  # by an earlier attempt. A job's report never goes back
     steps_shown: int = 0  # by an earlier owner
@@ -76,6 +77,10 @@ SELECT coalesce(json_agg(tile || following) FILTER (WHERE good), '[]')::text AS 
     count(*) AS found
 FROM (SELECT tile, following, good FROM segments WHERE job_id = %(id)s AND tile > %(after)s
     ORDER BY tile LIMIT {SEGMENTS_PER_CALL}) AS page
+"""
+_FORMER_HOLDERS = """
+SELECT DISTINCT unnest(holders) AS name FROM unarchived_segments AS held WHERE job_id = %(id)s
+    AND NOT (SELECT good FROM segments WHERE job_id = held.job_id AND tile = held.tile OFFSET 0)
 """
 _decode_tiles = msgspec.json.Decoder(list[tuple[int, ...]]).decode
 
@@ -121,7 +126,8 @@ IN_TWO_RACKS = """(
 
 # `new` has the segments that are not good yet. One that was computed before must have the same entries again.
 # One whose tiles are all empty has no bytes, and so nothing to archive or to scrub. Only an answer of unknown
-# size can outgrow its budget. Then nothing is recorded.
+# size can outgrow its budget. Then nothing is recorded. A done job that did not wait for a segment's
+# archiving does not wait for that of its new copies either, since the store may be away.
 _IS_BOUNDED = f"(state = 'running' AND {HAS_MINIMUM})"
 _ADD_SEGMENTS = f"""
 WITH new AS (
@@ -157,7 +163,9 @@ WITH new AS (
         %(wait_for_archive)s OR NOT {IN_TWO_RACKS}, again, tiles
     FROM sound WHERE size > 0
     ON CONFLICT (job_id, tile) DO UPDATE SET epoch = excluded.epoch, digest = excluded.digest,
-        size_bytes = excluded.size_bytes, holders = excluded.holders, awaited = excluded.awaited, again = true
+        size_bytes = excluded.size_bytes, holders = excluded.holders, again = true,
+        awaited = excluded.awaited
+            AND (unarchived_segments.awaited OR (SELECT NOT repairing FROM jobs WHERE id = %(id)s))
 ), emptied AS (
     DELETE FROM unarchived_segments WHERE job_id = %(id)s
         AND tile = ANY (ARRAY(SELECT tile FROM sound WHERE size = 0 AND replaced IS NOT NULL))
@@ -307,7 +315,9 @@ class Ownership:
             done.extend(chain.from_iterable(_decode_tiles(row["good"])))
             lost += _decode_tiles(row["lost"])
             page = row
-        return msgspec.structs.replace(claim, done=done, lost=tuple(lost))
+        holders = await self._database.run(_FORMER_HOLDERS, {"id": claim.job_id}) if lost else []
+        former = frozenset(row["name"] for row in holders)
+        return msgspec.structs.replace(claim, done=done, lost=tuple(lost), former_holders=former)
 
     async def renew(self, owner: str, held: Mapping[str, int], lease_s: float) -> set[str]:
         """The jobs that are still the caller's. A lapsed lease that nobody has taken is renewed too."""

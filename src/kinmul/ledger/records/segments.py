@@ -49,6 +49,11 @@ class StoredSegment(msgspec.Struct, frozen=True, dict=True):
         return self.source or self.table_id, self.object
 
     @property
+    def copies(self) -> tuple[tuple[str, str], int, int | None, dict[str, str]]:
+        """A value that changes whenever the segment has to be read at another place."""
+        return self.place, self.start, self.unarchived_epoch, self.holders
+
+    @property
     def is_archived(self) -> bool:
         return self.unarchived_epoch is None
 
@@ -141,7 +146,7 @@ class Segments:
         return msgspec.json.decode(row["segments"] or "[]", type=list[StoredSegment])
 
     async def want(self, table_id: str, first_tiles: Collection[int]) -> None:
-        """Tells the table's archiver that a reader waits for these, so it gives their holders up sooner."""
+        """Tells the coordinators that a reader's request for these is late at all of their holders."""
         values = {"id": job_of(table_id), "tiles": list(set(first_tiles))}
         await self._database.run(_WANT, values, confirm=False)
 

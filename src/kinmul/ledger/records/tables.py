@@ -1,6 +1,6 @@
 """Finished tables: where their tiles lie, and having a lost tile computed again."""
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from datetime import datetime
 
 import msgspec
@@ -135,6 +135,13 @@ UPDATE segments SET good = false WHERE job_id = %(id)s AND tile = ANY (ARRAY{_LO
 SELECT error FROM jobs WHERE id = %(id)s
 """
 
+# One that has been computed again already is left to its holders for as long as one of them answers.
+_HELD_BY_THE_LATE = """
+SELECT tile, epoch FROM unarchived_segments AS held WHERE job_id = %(id)s
+    AND NOT holders && CASE WHEN again THEN %(answering)s::text[] ELSE %(prompt)s::text[] END
+    AND (SELECT good FROM segments WHERE job_id = held.job_id AND tile = held.tile OFFSET 0)
+"""
+
 _DUE = f"""
 WITH due AS (UPDATE segments SET checked_at = {TAKEN} WHERE (job_id, tile) IN (
     SELECT job_id, tile FROM {DUE_TILES} LIMIT 1 FOR NO KEY UPDATE OF segments SKIP LOCKED)
@@ -211,6 +218,12 @@ class Tables:
         sql = f"SELECT 1 FROM jobs t WHERE id = %(id)s AND {inputs}"
         return bool(await self._database.run(sql, {"id": job_of(table_id)}))
 
+    async def is_readable(self, table_id: str) -> bool:
+        """Whether it has lost no archived segment. The others may yet come from their holders."""
+        sql = """SELECT 1 FROM segments s WHERE job_id = %(id)s AND NOT good AND NOT EXISTS (
+            SELECT FROM unarchived_segments WHERE job_id = s.job_id AND tile = s.tile OFFSET 0) LIMIT 1"""
+        return not await self._database.run(sql, {"id": job_of(table_id)}, confirm=False)
+
     async def is_repaired_from_damage(self, table_id: str) -> bool:
         """Whether its repair has found only a damaged cohort. Workers' caches may still have it whole."""
         sql = """SELECT 1 FROM jobs t JOIN cohorts c ON c.id IN (t.repair_a, t.repair_b)
@@ -237,6 +250,22 @@ class Tables:
     async def reopen_unarchived(self, table_id: str, tiles: Sequence[UnarchivedTile]) -> None:
         """Queues tiles that have no holder left to be computed again. Their job may still be running."""
         await self._reopen(table_id, [each.tile for each in tiles], [each.epoch for each in tiles])
+
+    async def reopen_late(self, table_id: str, *, late: Collection[str], answering: Collection[str]) -> int:
+        """Queues the segments whose holders are all `late` or not `answering`, and returns their number.
+
+        These segments are not lost, so nothing changes if they cannot be computed again.
+        """
+        values = {
+            "id": job_of(table_id),
+            "answering": list(answering),
+            "prompt": list({*answering} - {*late}),
+        }
+        rows = await self._database.run(_HELD_BY_THE_LATE, values, confirm=False)
+        if not (rows and await self.can_be_repaired(table_id)):
+            return 0
+        await self._reopen(table_id, [row["tile"] for row in rows], [row["epoch"] for row in rows])
+        return len(rows)
 
     async def _reopen(self, table_id: str, tiles: list[int], epochs: list[int | None]) -> str | None:
         lost = (

@@ -14,7 +14,7 @@ from kinmul.worker.inputs.cache import Recent
 from kinmul.worker.segments.tile_files import TileFiles
 
 ANSWER_S = 8.0  # well within a call's deadline. A copy that is under way goes on, and a later call finds it
-AT_ONCE = 6  # more than a coordinator asks for in the background, so that a reader's tile finds a place
+AT_ONCE = 6  # more than a coordinator asks for, since a copy goes on when its call has run out of time
 # For so long after each so many bytes, so that a stream of jobs slows the archive but does not stop it.
 GIVE_WAY_S, GIVE_WAY_BYTES = 0.2, 1 << 18
 REMEMBERED = 10_000

@@ -1,0 +1,90 @@
+"""Which segments a coordinator has computed again when gateways report that they are late."""
+
+from types import SimpleNamespace
+
+from msgspec.structs import replace
+
+from kinmul.coordinator.results.late_reads import compute_again
+from kinmul.ledger.records.ownership import JobProgress
+from tests.ledger.desk import TILES
+
+PAIR, OTHERS = ("maker", "checker"), ("third", "fourth")
+
+
+def pool(*down):
+    sessions = {name: SimpleNamespace(answering=name not in down) for name in (*PAIR, *OTHERS)}
+    for session in sessions.values():
+        session.live = session.answering
+    live = len(sessions) - len(down)
+    return SimpleNamespace(
+        sessions=sessions, live_count=live, lacks_second_machine=False, send=lambda _: None
+    )
+
+
+async def repair(desk, job, holders=PAIR):
+    [claim] = await desk.claim()
+    tiles = [replace(tile, holders=holders) for tile in TILES]
+    await desk.ledger.ownership.commit(job, claim.epoch, tiles, JobProgress(), finished=True)
+    return claim
+
+
+async def late(desk, job, workers, tile=0):
+    await desk.ledger.segments.want(job, [tile])
+    return await compute_again(desk.ledger, workers)
+
+
+async def test_only_the_late_holders_segments_are_computed_again_and_only_for_a_reader(desk, ledger):
+    job = await desk.done()
+    desk.server.sql("UPDATE unarchived_segments SET holders = '{maker,third}' WHERE tile > 1")
+    assert not await compute_again(ledger, pool(*PAIR))
+    assert await late(desk, job, pool())
+    assert not await late(desk, job, pool(), tile=1), "that would start the repair afresh"
+    assert [set(holders) for _, holders in (await ledger.archive.on_holders(job)).values()].count(
+        {*PAIR}
+    ) == 2
+    claim = await repair(desk, job)
+    assert claim.lost == ((0,), (1,)) and claim.former_holders == {*PAIR}
+
+
+async def test_a_segment_is_computed_a_second_time_only_if_its_holders_are_down(desk):
+    job = await desk.done()
+    assert await late(desk, job, pool())
+    await repair(desk, job)
+    assert not await late(desk, job, pool())
+    assert not await late(desk, job, pool("maker"))
+    assert await late(desk, job, pool(*PAIR))
+
+
+async def test_a_job_of_several_steps_is_repeated_only_if_its_holders_are_down(desk):
+    job = await desk.done()
+    desk.server.sql("""UPDATE jobs SET plan = jsonb_set(plan::jsonb, '{reducer,kind}', '"pca"')::json""")
+    assert not await late(desk, job, pool())
+    assert await late(desk, job, pool(*PAIR))
+
+
+async def test_nothing_is_reopened_that_no_other_worker_could_compute(desk):
+    job = await desk.done()
+    assert not await late(desk, job, pool(*OTHERS))
+    assert not await late(desk, job, pool(*PAIR, "third"))
+
+
+async def test_a_table_without_its_inputs_is_not_called_lost_because_its_holders_are_late(desk, ledger):
+    job = await desk.done()
+    desk.server.sql("UPDATE cohorts SET state = 'collected'")
+    assert not await late(desk, job, pool())
+    assert (await ledger.jobs.get("ann", job)).error is None
+
+
+async def test_a_repair_whose_new_copies_share_a_rack_does_not_wait_for_the_store(desk, ledger):
+    job = await desk.done()
+    assert await late(desk, job, pool())
+    await repair(desk, job, ("maker", "neighbour"))
+    assert not (await ledger.jobs.get("ann", job)).repairing
+
+
+async def test_a_table_is_readable_during_its_repair_unless_the_store_has_lost_a_segment(desk, ledger):
+    job = await desk.done()
+    assert await late(desk, job, pool()) and await ledger.tables.is_readable(job)
+    await desk.archive()
+    await ledger.tables.reopen_archived(job, [0])
+    assert not await ledger.tables.is_readable(job)
