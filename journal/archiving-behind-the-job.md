@@ -69,4 +69,4 @@ Without the syncs in `worker/tile_files.py` the power-cut test fails, since tile
 ## The workers' disks are not a second store
 
 They are a cache, whose contents can be computed again from the cohorts. So a lost copy is not replaced, since archiving the other one is as quick, and nothing is rebalanced or listed.
-A segment is computed again once both holders have been silent for 3 s while a reader waits, or for 30 s while none does.
+A segment is computed again once both holders have been silent for 30 s. For a reader that was 3 s, until [readers stopped waiting for holders](a-reader-does-not-wait-for-holders.md).
