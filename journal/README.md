@@ -58,6 +58,8 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [The relationship matrix in one pass](the-matrix-in-one-pass.md)
 - [Screening the sparse relationship matrix](the-matrix-screen.md)
 - [Quality control, and what stands out among pairs](quality-control.md)
+- [Telling contamination from ancestry](heterozygous-outliers.md)
+- [What missing calls do to a matrix and to its components](undefined-and-rescaled-entries.md)
 
 ## PCA and PC-Relate
 
@@ -68,6 +70,7 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [PCA of the whole matrix, for many samples with missing calls](pca-of-the-whole-matrix.md)
 - [PC-Relate from the plain product](pc-relate.md)
 - [Which components PC-Relate gets](components-for-pc-relate.md)
+- [What PC-Relate takes for ancestry](what-pc-relate-takes-for-ancestry.md)
 - [Analyses of untypical cohorts](analyses-of-untypical-cohorts.md)
 - [Missing calls in PC-Relate's regression](missing-calls-in-the-regression.md)
 - [Placing samples that lack markers](placing-samples.md)
@@ -78,6 +81,9 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [Multiplying the genotypes that the user meant](the-genotypes-that-were-meant.md)
 - [Damaged genotype files](damaged-genotype-files.md)
 - [Files that list only variant sites](absent-sites.md)
+- [Absent sites are declared, never inferred](absent-sites-are-declared.md)
+- [What −1 means in an array](minus-one.md)
+- [Haploid species](haploid-species.md)
 - [One identity for a sample](one-identity-for-a-sample.md)
 - [The test of random roads](random-roads.md)
 - [Reading files that are stored marker by marker](reading-marker-major-files.md)
@@ -96,6 +102,7 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [Downloads share the store's streams](many-readers.md)
 - [The browser makes the heat map](the-heat-map.md)
 - [Downloads from the web page](downloads-from-the-web-page.md)
+- [One summary of a result, for the command, Python and the page](one-summary-of-a-result.md)
 
 ## Stored cohorts and sharing
 
@@ -108,6 +115,8 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [One cohort, many versions](one-cohort-many-versions.md)
 - [A model of stored cohorts](a-model-of-stored-cohorts.md)
 - [Reusing an earlier result](reusing-an-earlier-result.md)
+- [A methods paragraph from the steps](a-methods-paragraph-from-the-steps.md)
+- [Naming the build, and refusing earlier clients](naming-the-build.md)
 
 ## Planning and scheduling a job
 
@@ -170,6 +179,7 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 ## The store
 
 - [Archiving behind the job](archiving-behind-the-job.md)
+- [A reader does not wait for a segment's holders](a-reader-does-not-wait-for-holders.md)
 - [The segment's format, and gateways](the-segments-format.md)
 - [A folder as the single store](a-folder-as-the-store.md)
 - [Ceph as the replicated store](ceph-as-the-replicated-store.md)
@@ -183,6 +193,7 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [The ledger and the store witness each other](marks.md)
 - [A job is accepted on the coordinators' word, and the store's mark follows](witnesses.md)
 - [Workers witness what the store cannot, where one machine holds the ledger and the coordinators](workers-as-witnesses.md)
+- [An old ledger is noticed even if one witness has gone back with it](one-old-witness.md)
 - [What `accept-loss` does about the lost time](accepting-a-loss.md)
 - [Garbage goes only where there is a grave](collecting-garbage.md)
 - [A deleted key is never used again, and late writes go in a bounded time](late-deletes.md)
