@@ -136,8 +136,9 @@ class Caller:
         """The same genotypes get other sample IDs each time, which a reused table must not mix up."""
         tag = f"s{self.random.getrandbits(32):x}"
         frame = pandas.DataFrame(truth.genotypes(recipe), index=[f"{tag}_{row}" for row in range(recipe[1])])
+        reading = {"missing": "pairwise", "minus_one": "missing"}  # a few calls may happen to have no 2
         return self._store(
-            "upload", lambda: self.client.upload(frame, name, missing="pairwise"), recipe, tag, name=name
+            "upload", lambda: self.client.upload(frame, name, **reading), recipe, tag, name=name
         )
 
     def filter(self, parent, chosen, name=None):
