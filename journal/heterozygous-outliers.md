@@ -74,3 +74,25 @@ Each simulated row has 32 samples of each degree, and the real one 16.
 - A sample with few calls is now held to its own standard deviation. Before, a sample with 1% of its calls could be named by chance.
 
 The limit remains for hybrids of inbred lines, and for children of very distant populations of which the cohort has hardly anybody. So the summary says "probably", and names that other cause.
+
+## What a second testing model found
+
+**Two kinds of marker hid even full contamination** ([N1991](bugs/N1991-useless-markers-hide-contamination-from-qc.md)). Taking the most heterozygous markers takes first those that say nothing: the ones that
+only a few samples have, which are heterozygous by chance, and collapsed copies of a gene, which are heterozygous in everybody.
+
+- The half and the quarter are now shares of calls, and not of markers. Without missing calls that is the same choice as before.
+- A marker that is heterozygous in over 3/4 of its calls is left out. That is the midpoint between one locus's most, 1/2, and a collapsed one's 1, and no other value was tried.
+  A test for too many heterozygous calls was considered instead. But in a large cohort with many contaminated samples it would reject every marker.
+
+Afterwards, with missing calls at very uneven rates, none of 10,860 clean people was listed in the three kinds of cohort of the tests and the 379 Europeans, at four new seeds each.
+Of 32 samples of each degree, 32 fully contaminated ones were listed, 32 half and 11 quarter contaminated ones.
+
+Cohorts of one sample, of one marker, or without any call give an empty list and no warning. Inbred lines, F2s and a cohort of only hybrids list nobody. Ten hybrids among 190 inbred lines are all
+listed, as the manual warns. For the Europeans the five reports are byte for byte plink2's. For 30,000 x 60,000 on a very busy machine, 5be2bace took 3.1 to 3.5 s and this version 2.7 to 3.7 s, in four alternating runs.
+
+**The tests that changed:**
+
+- `test_quality.py` asserts the list and the new sentence, and `test_stored_filters.py` compares one more file. Both are at least as strict.
+- The test that was made easier after it failed was not replaced by one as strict: nothing checked a half-contaminated person outside the majority any more. The miss is real, and the table above
+  shows it, so the first expectation was wrong at 10,000 markers. A new test holds the code to it at 50,000, where the table and the manual say that it holds. It passed at its first seed.
+- The manual said only that "light contamination is not listed", and advised against `.het`. That hid a loss: of the quarter-contaminated, 249 of 592 are listed, and 348 were before. It now gives the rates.

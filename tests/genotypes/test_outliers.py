@@ -15,9 +15,9 @@ COHORTS = {
 }
 
 
-def clean_people(random, populations):
+def clean_people(random, populations, markers=MARKERS):
     """People of each population, and then children of two of them, admixed people and inbred ones."""
-    ancestral, drift = random.uniform(0.05, 0.95, MARKERS), np.array(list(populations))[:, None]
+    ancestral, drift = random.uniform(0.05, 0.95, markers), np.array(list(populations))[:, None]
     frequencies = random.beta(ancestral * (1 / drift - 1), (1 - ancestral) * (1 / drift - 1))
     each = np.eye(len(populations))
     unmixed = np.repeat(each, list(populations.values()), axis=0)
@@ -25,7 +25,7 @@ def clean_people(random, populations):
         np.vstack([unmixed, each[[parent] * 30], random.dirichlet(each.sum(axis=0), 40), each[[0] * 10]])
         for parent in (0, 1)
     )
-    first, second = (random.random((len(mother), MARKERS)) < side @ frequencies for side in (mother, father))
+    first, second = (random.random((len(mother), markers)) < side @ frequencies for side in (mother, father))
     second[-10:, ::4] = first[-10:, ::4]
     return first.astype(np.int8) + second
 
@@ -51,6 +51,27 @@ def test_exactly_the_contaminated_are_listed_in_any_order(name, seed):
         quality = kinmul.qc(calls[rows])
         assert sorted(rows[quality.het_outliers["IID"].astype(int)]) == sorted(heavily + half)
     assert (quality.het["F"] < -0.15).sum() > 4, "F alone would have blamed clean people"
+
+
+@pytest.mark.parametrize("name", COHORTS)
+def test_with_an_arrays_markers_half_contaminated_people_of_any_ancestry_are_listed(name):
+    random = np.random.default_rng(0)
+    calls = clean_people(random, COHORTS[name], 50_000)
+    half = [3, 100, 200, 690, len(calls) - 60]
+    contaminate(random, calls, half, 0.5)
+    assert sorted(kinmul.qc(calls).het_outliers["IID"].astype(int)) == half
+
+
+@pytest.mark.parametrize("kind", ["called in four samples", "collapsed copies of a gene"])
+def test_markers_that_cannot_show_contamination_do_not_hide_it(kind):
+    random = np.random.default_rng(0)
+    calls = random.binomial(2, random.uniform(0.05, 0.95, 30_000), (300, 30_000))
+    contaminate(random, calls, [5], 1)
+    if kind == "called in four samples":
+        calls[:-4, 6000:] = -1
+    else:
+        calls[:, :3000] = random.random((300, 3000)) < 0.97
+    assert list(kinmul.qc(calls).het_outliers["IID"]) == ["5"]
 
 
 @pytest.mark.filterwarnings("error")

@@ -23,6 +23,9 @@ from kinmul.data.tallies import HETS, MISSED, SKIPPED, WEIGHED, WEIGHT_BITS
 FEWEST_SAMPLES = 50  # as in plink2's --het. With fewer, allele frequencies are too rough
 # An outlier's F is below HIGHEST_F, and so many standard deviations below the median that it is no chance.
 HIGHEST_F, DEVIATIONS = -0.15, 5
+# One locus is heterozygous in at most half of a population, and collapsed copies of a gene in everybody.
+# A marker that is nearer to the second leaves contamination no calls to change.
+_MOST_HETEROZYGOUS = 3 / 4
 _DEVIATION_PER_MAD = 1.4826  # of a normal distribution
 
 
@@ -56,15 +59,23 @@ def _markers_without_ancestry(counts: Counts, usable: Flags) -> tuple[NDArray[np
     """Returns the markers that say least about ancestry, and a clean sample's chance of being heterozygous.
 
     Of the commonest markers, which hold half of the heterozygosity, it takes the most heterozygous quarter.
+    Both shares are counted in calls, so that markers which few samples have cannot crowd out the others.
     """
-    markers = np.flatnonzero(usable & counts[:, :2].any(axis=1) & counts[:, 1:MISSING].any(axis=1))
-    none, one, two = counts[markers, :MISSING].T / counts[markers, :MISSING].sum(axis=1)
+    called = counts[:, :MISSING].sum(axis=1)
+    varies = counts[:, :2].any(axis=1) & counts[:, 1:MISSING].any(axis=1)
+    markers = np.flatnonzero(usable & varies & (counts[:, 1] <= _MOST_HETEROZYGOUS * called))
+    called = called[markers]
+    none, one, two = counts[markers, :MISSING].T / called
     expected = 2 * (none + one / 2) * (two + one / 2)
-    by_frequency = np.argsort(-expected, kind="stable")
-    common = by_frequency[np.cumsum(expected[by_frequency]) <= expected.sum() / 2]
-    chosen = common[np.argsort(-one[common] / expected[common], kind="stable")[: len(common) // 4]]
+    common = _first_share(np.argsort(-expected, kind="stable"), expected * called, 1 / 2)
+    chosen = _first_share(common[np.argsort(-one[common] / expected[common], kind="stable")], called, 1 / 4)
     # The choice favours markers that are too heterozygous by chance, so their own rate is the fair one.
     return markers[chosen], np.maximum(one, expected)[chosen]
+
+
+def _first_share(order: NDArray[np.intp], sizes: NDArray[np.number], share: float) -> NDArray[np.intp]:
+    """The first places of `order`, as many as hold at most this share of the sizes at all its places."""
+    return order[: np.count_nonzero(np.cumsum(sizes[order]) <= share * sizes[order].sum())]
 
 
 def _far_below(f: Floats, own_deviations: Floats) -> NDArray[np.intp]:
