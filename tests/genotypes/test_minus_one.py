@@ -8,6 +8,8 @@ import xarray
 import zarr
 from numpy.testing import assert_array_equal
 
+from kinmul.data.cohorts.pairing import pair
+from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.sources import open_source
 from kinmul.data.formats import arrays
 from kinmul.errors import Refused
@@ -66,6 +68,23 @@ def test_one_value_decides_wherever_it_lies(read, place):
     assert_array_equal(read(values), np.where(values >= 0, values, 3))
     with pytest.raises(Refused, match="with --minus-one genotype, genotypes are -1, 0 or 1"):
         read(values, minus_one="genotype")
+
+
+@pytest.mark.parametrize("form", FORMS)
+def test_only_zeros_and_ones_beside_a_centred_cohort_need_the_declaration(form, tmp_path):
+    centred = open_source(CALLS % 3 - 1.0, minus_one="genotype")
+
+    def paired(values, order=1, **options):
+        sides = centred, open_source(FORMS[form](values, tmp_path), **options)
+        return codes(pair(*sides[::order], Reading())[::order][1])
+
+    backcross = CALLS % 2.0
+    for order in (1, -1):
+        with pytest.raises(Refused, match=r"--minus-one genotype.*--minus-one missing"):
+            paired(backcross, order)
+    assert_array_equal(paired(backcross, minus_one="genotype"), backcross + 1)
+    assert_array_equal(paired(backcross, minus_one="missing"), backcross)
+    assert_array_equal(paired(CALLS % 3.0), CALLS % 3)
 
 
 def test_the_command_takes_the_declaration_and_records_it(tmp_path):

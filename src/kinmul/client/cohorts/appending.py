@@ -36,7 +36,7 @@ def append(
     cohort = service.call(models.CohortInfo, "GET", path_of("cohorts", reference))
     labels = labels_of(source)
     # A frame may have the cohort's labels, and yet count other alleles.
-    if not (source.labels.names_counted_alleles and has_markers(cohort, labels)):
+    if source.may_be_centred or not (source.labels.names_counted_alleles and has_markers(cohort, labels)):
         source = fit(open_stored(service, cohort, "pairwise", omit_ids=True), source, reading)
         labels = labels_of(source)
         if lost := batch_notes.of_alignment(source):

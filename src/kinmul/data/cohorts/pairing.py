@@ -11,11 +11,16 @@ from kinmul.data.cohorts.alignment import match
 from kinmul.data.cohorts.opposite_alleles import refuse_opposite_frequencies
 from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.source import Source
+from kinmul.data.formats.arrays import CENTRED
+from kinmul.data.history import OF_BATCH
 from kinmul.data.labels import counts_first, normalised
+from kinmul.errors import Refused
 
 
 def pair(a: Source, b: Source, reading: Reading, *, a_is_fixed: bool = False) -> tuple[Source, Source]:
     """Returns both with the same columns, or refuses. `a_is_fixed` says that A can get no further markers."""
+    _refuse_unclear_coding(a, b)
+    _refuse_unclear_coding(b, a)
     found = None
     if reading.align:
         a, b, found = absent.settle_sites(a, b, reading, a_is_fixed=a_is_fixed)
@@ -24,6 +29,17 @@ def pair(a: Source, b: Source, reading: Reading, *, a_is_fixed: bool = False) ->
     if in_doubt:
         refuse_opposite_frequencies(a.name, b.name, a.count_codes(), b.count_codes())
     return a, b
+
+
+def _refuse_unclear_coding(side: Source, other: Source) -> None:
+    """Alone, an array of 0 and 1 is read as copies. But the other cohort may show that its user centres."""
+    if side.may_be_centred and any(step.step in (CENTRED, OF_BATCH + CENTRED) for step in other.steps):
+        raise Refused(
+            "bad-input",
+            f"{side.name} has only 0 and 1, and {other.name} was given as -1, 0 and 1. If both are coded "
+            "that way, pass --minus-one genotype. If its 0 and 1 are numbers of copies, pass --minus-one "
+            "missing",
+        )
 
 
 def extracting_alike(side: Source, other: Source, reading: Reading) -> Reading | None:

@@ -41,6 +41,7 @@ class Source:
     temporary: bool = False  # it holds numbers for a job, and is stored only for as long as that job is
     made_from: str | None = None  # the stored cohort that those describe, and may not outlast
     stands_in: bool = False  # it has no people, only the counts that allele frequencies predict
+    may_be_centred: bool = False  # it is an array of only 0 and 1, and nobody has said how that is coded
     # By chromosome, the positions of markers that the files list and that were not kept.
     left_out: Mapping[str, Sequence[int]] = field(default_factory=dict)
 

@@ -15,7 +15,7 @@ from kinmul.data.cohorts.selection import FileView, Selection, read_panels, shor
 from kinmul.data.cohorts.source import Source
 from kinmul.data.cohorts.view import View
 from kinmul.data.formats import frames, npy
-from kinmul.data.formats.arrays import CENTRED, ArrayRows, Matrix, in_memory, refuse_unclear_minus_one
+from kinmul.data.formats.arrays import CENTRED, ArrayRows, Matrix, in_memory, may_be_centred
 from kinmul.data.labels import (
     COUNTS_FIRST,
     SourceLabels,
@@ -73,8 +73,9 @@ def _read_files(paths: list[Path], reading: Reading) -> Source:
     name = str(paths[0]) + (f" with {len(paths) - 1} more files" if paths[1:] else "")
     arrays = paths[0].suffix == ".npy"
     versions = Versions([each for path in paths for each in files.parts_of(path)])
+    in_doubt = arrays and reading.minus_one is None and may_be_centred(name, map(npy.as_stored, paths))
     rows, labels, steps, left_out = (
-        (npy.read(paths, name, reading.minus_one), SourceLabels(), [], {})
+        (npy.read(paths, name, centred=reading.minus_one == "genotype"), SourceLabels(), [], {})
         if arrays
         else read_panels(paths, name, reading)
     )
@@ -96,7 +97,9 @@ def _read_files(paths: list[Path], reading: Reading) -> Source:
     }
     if isinstance(rows, FileView):
         return View.of(rows.whole, rows.rows, **described)
-    source = Source(samples=rows.samples, markers=rows.markers, read=rows.packed, **described)
+    source = Source(
+        samples=rows.samples, markers=rows.markers, read=rows.packed, may_be_centred=in_doubt, **described
+    )
     return _select(_after_reading(source, short_name(paths), reading), reading) if arrays else source
 
 
@@ -118,9 +121,8 @@ def _read_array(array: Matrix, reading: Reading) -> Source:
         labels=frame.labels,
         axes=frame.axes,
     )
-    if reading.minus_one is None:
-        refuse_unclear_minus_one(frame.name, [rows])
-    source = _after_reading(source, frame.name, reading)
+    in_doubt = reading.minus_one is None and may_be_centred(frame.name, [rows])
+    source = _after_reading(replace(source, may_be_centred=in_doubt), frame.name, reading)
     if frame.unnamed_contigs:
         source = source.after(species.UNNAMED_CONTIGS, "variant_contig", {})
     return source.after(COUNTS_FIRST, "COUNTED", {}) if frame.counts_first else source

@@ -117,15 +117,15 @@ class ArrayRows:
         return np.where(valid, copies, MISSING)
 
 
-def refuse_unclear_minus_one(name: str, parts: Iterable[ArrayRows]) -> None:
-    """Refuses an input that has -1 and no 2, since its -1 can be a missing call or a genotype.
+def may_be_centred(name: str, parts: Iterable[ArrayRows]) -> bool:
+    """Whether an input has no 2. Refuses it if it also has -1, which can be a missing call or a genotype.
 
     One 2 proves that the input is not coded -1, 0 and 1. So an ordinary one is read no further than that.
     """
     has_minus_one = False
     for values in (values for part in parts for values in part.slices()):
         if (values == 2).any():
-            return
+            return False
         has_minus_one |= bool((values == -1).any())
     if has_minus_one:
         raise Refused(
@@ -134,6 +134,7 @@ def refuse_unclear_minus_one(name: str, parts: Iterable[ArrayRows]) -> None:
             "-1, 0 and 1, as in rrBLUP and sommer, pass --minus-one genotype. If -1 is a missing call, "
             "pass --minus-one missing",
         )
+    return True
 
 
 def _pack_natively(rows: NDArray[np.number], out: Packed) -> bool:

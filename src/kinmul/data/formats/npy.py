@@ -9,13 +9,13 @@ from numpy.typing import NDArray
 
 from kinmul.arithmetic.kernel import Packed
 from kinmul.data.chunks import row_bytes
-from kinmul.data.formats.arrays import ArrayRows, MinusOne, refuse_unclear_minus_one
+from kinmul.data.formats.arrays import ArrayRows
 from kinmul.data.panel import NO_MARKERS, SLAB_BYTES, Versions, bad_file, slab_markers
 from kinmul.data.rows.transposed import Transposed
 from kinmul.data.threads import in_order, threads_for
 
 
-def read(paths: Sequence[Path], name: str, minus_one: MinusOne | None) -> ArrayRows | Transposed:
+def read(paths: Sequence[Path], name: str, *, centred: bool) -> ArrayRows | Transposed:
     arrays = [_map(path) for path in paths]
     samples = len(arrays[0])
     for path, array in zip(paths, arrays, strict=True):
@@ -23,9 +23,6 @@ def read(paths: Sequence[Path], name: str, minus_one: MinusOne | None) -> ArrayR
             raise bad_file(path, f"has {len(array):,} samples and {paths[0]} has {samples:,}")
         if paths[1:] and not array.shape[1]:
             raise bad_file(path, NO_MARKERS)
-    if minus_one is None:
-        refuse_unclear_minus_one(name, map(_as_stored, paths))
-    centred = minus_one == "genotype"
     if all(array.flags.c_contiguous for array in arrays):
         shape = samples, sum(array.shape[1] for array in arrays)
         return ArrayRows(_NpyRows(paths, shape), name, thread_safe=True, centred=centred)
@@ -64,7 +61,7 @@ class _NpyRows:
         return _map(path).T if self._transposed else _map(path)
 
 
-def _as_stored(path: Path) -> ArrayRows:
+def as_stored(path: Path) -> ArrayRows:
     """The file's rows, or in Fortran order its columns."""
     array = _map(path)
     if array.flags.c_contiguous:
