@@ -68,3 +68,23 @@ The two tests in `tests/archive/test_racks.py` now submit their job just before 
 
 Two old witnesses, and [a read that nobody could witness](bugs/N1663-a-read-without-any-witness.md), are limits in [the promises](../docs/promises.md). Each further old disk would cost one more witness in W.
 With all six, one dead worker would stop changes during any outage of the store, and four old disks would still pass.
+
+## A second reading
+
+A testing model that wrote none of this tried it on real nodes, and found [N2020](bugs/N2020-a-full-store-that-nobody-can-empty.md): with one dead worker, no cohort could be deleted from a full bucket.
+
+It also read the fault tests that had been changed after they failed. Each of the first four had asked for a change to be confirmed by witnesses that share only one disk with those heard after a crash.
+That is N1662 itself, so no system can pass both them and the test of N1662 unless it waits for more witnesses after a crash. They were wrong for the rule that was chosen.
+
+| test | what changed | verdict |
+| --- | --- | --- |
+| `archive/test_racks.py` | Both jobs are submitted before the rack goes. | Accepted. Computing is held until the rack is gone, so the tables are still made in one rack. It had lost its only check of a change without the store and the rack. It now demands the 503, and that a change is confirmed once the store is back. |
+| `archive/test_waiting.py` | Four workers, not three. | Accepted. The faults and assertions are the same, and three of four is the fewest that can confirm. |
+| `integrity/test_quorums.py` | "Any one rack" is tried with three or more racks. | Accepted, though it is a promise withdrawn and not a test as strict. The new test of twelve layouts fixes the fewest witnesses from both sides, which is stricter than before. |
+| `integrity/test_bystanders.py` | Two witnesses for one, and four for three. | Accepted. No assertion was lost. But its two witnesses are one server with one file, so only `test_quorums.py` and `ops/test_wrong_disks.py` show that both must know. |
+| N1663's expected failure | It asserts the stated limit. | Not a fix: the behaviour is the same, and the promise was narrowed. The promises say so. |
+| N1081's expected failure, in `ops/test_lost_blocks.py` | It asserts that rows are missed until the next search, which then finds the block. | Not a fix either: a query can still miss rows. The test is sound, since the search must find nothing before the damage. The promises state the limit. |
+| `open_bugs/test_lists.py` | The README links to the open bugs, and no longer lists them. | Accepted. It is no fault test, and every open bug still needs its line in the list and its expected failure. |
+
+**A larger pool could pay less.** With eight workers or more, N = 8, W = 4 and R = 6 also share two witnesses. That would bear two dead workers after a crash, as now, and also
+the loss of one of two racks while the store is away. It was neither built nor tried. It changes R, so coordinators of two versions would have to agree on the rule first.

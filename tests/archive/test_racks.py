@@ -3,6 +3,7 @@
 import numpy as np
 
 from tests import matrices
+from tests.api.caller import Caller
 from tests.archive import support
 from tests.cluster import running, wait_until
 
@@ -21,6 +22,8 @@ def test_tables_outlast_a_rack_and_the_last_rack_waits_for_the_store():
                     node.wipe()
                 support.assert_exact(cluster, expected[:2])  # the others need the store
             cluster.wait_for_state("down", *lost)
+            answer = Caller(cluster).send("POST", "/users", name="unconfirmed")
+            assert answer.status_code == 503 and "neither the store nor enough workers" in answer.text
             wait_until(lambda: (now := later.report())["stripes_done"] == now["stripes"], "all its stripes")
             assert later.report()["state"] == "running", "its only copies are in one rack"
         with cluster.holding():
@@ -29,6 +32,7 @@ def test_tables_outlast_a_rack_and_the_last_rack_waits_for_the_store():
                 each.job.wait(120, archived=True)
             support.assert_exact(cluster, expected)
         assert [each.job.report()["epoch"] for each in expected] == epochs, "none was reopened"
+        client.add_user("confirmed")  # by the store, since the rack is still away
 
 
 def test_a_table_that_was_made_in_one_rack_is_done_without_the_store_once_it_has_reached_another():

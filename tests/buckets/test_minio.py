@@ -3,6 +3,7 @@
 import asyncio
 import random
 import re
+from concurrent.futures import ThreadPoolExecutor
 
 import httpx
 import pytest
@@ -13,6 +14,7 @@ from kinmul.errors import Refused
 from kinmul.store import durability, keys
 from kinmul.store.client import GivenUp, Store
 from tests import matrices
+from tests.api.caller import Caller, in_store
 from tests.buckets import minio as rig
 from tests.buckets.mock import config_for
 from tests.client.support import run
@@ -138,6 +140,26 @@ def test_a_table_with_a_rotten_tile_is_computed_again(minio):
         wait_until(lambda: not client.job(job.id).info.repairing, "the repair")
         run({}, "archive", "--config", cluster.dir / "cluster.toml")
         assert (client.job(job.id).result()[:] == matrices.product(a, a)).all()
+
+
+def test_a_cohort_can_be_deleted_from_a_full_bucket_though_no_change_can_be_witnessed(minio):
+    """N2020. Unlike the bundled store, a bucket at its quota takes no mark."""
+    settings, a = minio.bucket(), matrices.cohort(30, 20, 1)
+    bucket = f"own/{settings['bucket']}"
+    with running(workers=2, settings=settings) as cluster, ThreadPoolExecutor(1) as thread:
+        client = kinmul.connect(cluster.url, token=cluster.token, timeout=120)
+        unwanted, job = client.upload(matrices.cohort(30, 20, 2)), client.submit(client.upload(a))
+        job.wait(100, archived=True)
+        minio.mc("quota", "set", bucket, "--size", "1B")
+        cluster.workers[0].kill()
+        answer = Caller(cluster).send("POST", "/users", name="unconfirmed")
+        assert answer.status_code == 503 and "neither the store nor enough workers" in answer.text
+        assert (job.result()[:] == matrices.product(a, a)).all()
+        deleting = thread.submit(unwanted.delete)
+        wait_until(lambda: not in_store(cluster, lambda store: store.keys(f"cohorts/{unwanted.id}/")), "room")
+        assert not deleting.done(), "nothing has witnessed it yet"
+        minio.mc("quota", "clear", bucket)
+        deleting.result()
 
 
 def test_its_quota_is_no_room(minio):

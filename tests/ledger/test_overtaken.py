@@ -78,3 +78,16 @@ async def test_both_copies_of_a_request_to_forget_say_that_it_was_done(ledger: L
     key, later = await ledger.users.issue_key(), await ledger.users.issue_key()
     assert [await ledger.members.forget("two", key) for _ in range(2)] == [True, True]
     assert [await ledger.members.forget("two", later) for _ in range(2)] == [False, False]
+
+
+async def test_a_key_that_the_ledger_has_lost_is_older_than_the_next(desk: Desk, ledger: Ledger):
+    """N2020: a key is handed out even if nobody can witness it, so its loss may go unnoticed."""
+    cohort, users = await desk.cohort(), ledger.users
+    await users.issue_key()
+    desk.server.sql("CREATE TABLE old_turns AS TABLE turns")
+    lost = [await users.issue_key() for _ in range(3)]
+    desk.server.sql("DELETE FROM turns; INSERT INTO turns TABLE old_turns; DROP TABLE old_turns")
+    await ledger.sharing.unshare("ann", cohort.id, None, await users.issue_key())
+    for key in lost:
+        with pytest.raises(Refused, match=OVERTAKEN):
+            await ledger.sharing.share("ann", cohort.id, "bob", key)

@@ -26,8 +26,8 @@ COMPARE_EVERY_S = 1.0
 AWAY_AFTER_S = 6.0
 OLD_MARKS = 16  # are deleted together
 _UNWITNESSED = (
-    "this cannot be confirmed, since neither the store nor enough workers can witness it; repeat it when the "
-    "store is up and has room"
+    "this cannot be confirmed, since neither the store nor enough workers can witness it; it may have taken "
+    "effect, but repeat it when the store is up and has room"
 )
 
 log = logging.getLogger(__name__)
@@ -79,6 +79,16 @@ class Witness:
             del self._waiting[change]
         self._require_the_same_run()
 
+    async def witnessed_if_possible(self, *, is_job: bool = False) -> None:
+        """As `witnessed`, but it returns also if neither the store nor enough workers can be told."""
+        try:
+            await self.witnessed(is_job=is_job)
+        except Unavailable:
+            if self._state.refusal:
+                raise
+            await self._ledger.position()  # which fails if it was the ledger that went away
+            self._require_the_same_run()
+
     async def reads_witnessed(self, user: str, entries: Collection[int]) -> None:
         """As `witnessed`, for the entries that reads have left in the audit log. It waits once for each.
 
@@ -88,13 +98,7 @@ class Witness:
             self._reads, self._reads_from = set(), now()
         if not self._pool or (reads := {(user, entry) for entry in entries}) <= self._reads:
             return
-        try:
-            await self.witnessed(is_job=True)
-        except Unavailable:
-            if self._state.refusal:
-                raise
-            await self._ledger.position()  # which fails if it was the ledger that went away
-            self._require_the_same_run()
+        await self.witnessed_if_possible(is_job=True)
         self._reads |= reads
 
     def _require_the_same_run(self) -> None:

@@ -21,9 +21,11 @@ ADMINISTRATORS = ""  # they count as one sender
 _EVERY_SLOT = -2  # its turn holds for all. That of slot -1 is the last that was issued
 _TURN = re.compile(r"turn-([0-9]{1,18})-")
 
-_ISSUE = (
-    "INSERT INTO turns VALUES (-1, 1) ON CONFLICT (slot) DO UPDATE SET turn = turns.turn + 1 RETURNING turn"
-)
+# By the clock, so that a new key comes after those that an old disk of the ledger has never heard of.
+_ISSUE = """
+INSERT INTO turns VALUES (-1, (extract(epoch FROM clock_timestamp()) * 1e6)::bigint)
+ON CONFLICT (slot) DO UPDATE SET turn = greatest(turns.turn + 1, excluded.turn) RETURNING turn
+"""
 # A change without a turn counts as later than all that were handed out.
 _TAKE_TURN = """
 INSERT INTO turns SELECT %(slot)s, least(%(turn)s::bigint, coalesce(max(turn), 0) + 1)

@@ -56,6 +56,7 @@ _UNKNOWN = "the token is unknown or was revoked; ask an administrator for one"
 _OPEN = ("/", "/healthz", "/openapi.json", "/pool/certificate")  # the last checks the pool's key itself
 _BASE64 = f"{string.ascii_letters}{string.digits}+/=\\".encode()  # some writers of JSON escape the slash
 _SUBMISSION = "POST /v1/jobs"  # it stores nothing that cannot be computed again, except in the ledger
+_NEW_KEY = "POST /v1/keys"
 
 
 def new_token(unguessable: bytes = b"") -> str:
@@ -155,7 +156,10 @@ class RequestGate:
                 return {"type": "http.request", "body": unread.pop()} if unread else await receive()
 
             async def confirm(message: Message) -> None:
-                if message.get("status", 400) < 400 and limits.confirms:
+                if message.get("status", 400) < 400 and _request_line(scope) == _NEW_KEY:
+                    # A cohort's deletion needs a key, and may be the only way to make room in the store.
+                    await self._service.witness.witnessed_if_possible()
+                elif message.get("status", 400) < 400 and limits.confirms:
                     await self._service.witness.witnessed(is_job=_request_line(scope) == _SUBMISSION)
                 elif message.get("status", 400) < 400 and read:
                     await self._service.witness.reads_witnessed(user.name, read)
