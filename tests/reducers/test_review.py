@@ -84,3 +84,16 @@ def test_pc_relates_pairs_are_named_if_king_is_half_a_degree_away(counts, kinshi
     reviewer = review.Reviewer([AB], (2, 2), 0.0442)
     reviewer.add(np.array([(0, 1, *counts, kinship)], ADJUSTED_PAIR))
     assert rows(reviewer.review([]).doubted_by_king) == [(0, 1)] * named
+
+
+@pytest.mark.parametrize(
+    ("counts", "kinship", "one_person"),
+    [(SAME, 0.5, True), (SAME, 2.3, True), (CHILD, 2.3, False), ((9000, 1200, 600, 3000, 3000), 0.4, False)],
+    ids=["duplicates", "duplicates from abroad", "a child from abroad", "strangers from abroad"],
+)
+def test_pc_relates_pair_is_called_one_person_only_if_king_agrees(counts, kinship, one_person):
+    reviewer = review.Reviewer([AB], (2, 2), 0.0442)
+    reviewer.add(np.array([(0, 1, *counts, kinship)], ADJUSTED_PAIR))
+    found = reviewer.review([])
+    assert rows(found.one_person_two_ids) == [(0, 1)] * one_person
+    assert rows(found.doubted_by_king) == [(0, 1)] * (kinship != 0.5)

@@ -120,16 +120,19 @@ class Reviewer:
         related = pairs[(values >= THIRD_DEGREE) & (named != "unknown")]
         np.add.at(self._relatives[0], related["row"], 1)
         np.add.at(self._relatives[-1], related["column"], 1)
+        one_person = named == "duplicate"
         if "kinship" in (pairs.dtype.names or ()):
             doubted = related[king_disagrees(related)]
             self._doubted += doubted[["row", "column"]][: LISTED - len(self._doubted)].tolist()
+            # PC-Relate alone also gives a duplicate's kinship to relatives of a rare ancestry.
+            one_person[one_person] = _king(pairs[one_person]) >= DUPLICATE
         alike = ~(values < DUPLICATE)
         for side, axis in (self._sides[0], "row"), (self._sides[-1], "column"):
             id_blocks.prefetch(side.samples, pairs[axis])
-        for pair, degree in zip(pairs[alike][["row", "column"]].tolist(), named[alike], strict=True):
+        for pair, same in zip(pairs[alike][["row", "column"]].tolist(), one_person[alike], strict=True):
             if pair in self._namesakes:
                 self._confirmed.add(pair)
-            elif degree == "duplicate" and len(self._duplicates) < LISTED and self._ids_differ(*pair):
+            elif same and len(self._duplicates) < LISTED and self._ids_differ(*pair):
                 self._duplicates.append(pair)
 
     def review(self, poorly_called: Iterable[Placed]) -> Review:
@@ -217,15 +220,19 @@ class ChanceEntries:
 
 
 def king_disagrees(pairs: NDArray[np.void]) -> NDArray[np.bool_]:
-    """Whether KING's kinship is over half a degree from PC-Relate's, for pairs that have a degree.
+    """Whether KING's kinship is over half a degree from PC-Relate's, for pairs that have a degree."""
+    king, own = _king(pairs), pairs["kinship"]
+    return np.asarray((king < own / _HALF_A_DEGREE) | (king > own * _HALF_A_DEGREE))
+
+
+def _king(pairs: NDArray[np.void]) -> NDArray[np.float64]:
+    """Returns KING's kinship for those of PC-Relate's pairs that have a degree.
 
     KING needs no allele frequencies, so a poor model of ancestry does not mislead it. Here it divides by the
     larger of the two heterozygous counts, which is still right if one of the two samples is inbred.
     """
     het1, het2, hethet, ibs0 = (pairs[name].astype(float) for name in ("het1", "het2", "hethet", "ibs0"))
-    king = 0.5 - (4 * ibs0 + het1 + het2 - 2 * hethet) / (4 * np.maximum(het1, het2))
-    own = pairs["kinship"]
-    return np.asarray((king < own / _HALF_A_DEGREE) | (king > own * _HALF_A_DEGREE))
+    return np.asarray(0.5 - (4 * ibs0 + het1 + het2 - 2 * hethet) / (4 * np.maximum(het1, het2)))
 
 
 def too_few_to_place(calls: NDArray[np.number], markers: int) -> NDArray[np.bool_]:
