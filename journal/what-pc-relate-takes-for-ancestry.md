@@ -117,3 +117,50 @@ The last was chosen, since it also names 118 of the 145 listed pairs with a wron
 A plan names its version, and a result is reused only for an equal plan. Version 5 needs protocol 20, since an earlier worker would take it for version 4.
 `earlier_rules.py` keeps the scales and the choice of versions 1 to 4, so that lost tiles get their recorded bits. On 18 random cohorts, five kinds of earlier plan gave the same bytes as before.
 `verify` replays each version in turn, and says so if an earlier one made the components.
+
+## An independent test
+
+A testing model that wrote none of this tried to break it.
+
+**The rates held.** On 240 fresh cohorts, seeds 77,000 to 77,079 of each kind, 2 of 5.0 million promised pairs of strangers were listed, and 3 of 2,295 pairs of relatives had a wrong degree.
+343 degenerate cohorts had as few as 2 samples or 1 marker, or duplicates, empty samples, constant markers or disjoint arrays. None gave a crash, a warning or a NaN, and version 5 refused just those that version 4 did.
+
+**"20 samples" did not hold in a large cohort** ([N1971](bugs/N1971-twenty-samples-are-too-few-in-a-large-cohort.md)). A group of g whose strangers have the apparent kinship φ has the strength θ = 2φ(g − 1), and
+the eigenvalue (1 + θ)(1 + y/θ), where y is the training samples for each marker. That must exceed 1.25 (1 + √y)². The faintest ancestry that makes false relatives has φ = 0.0442.
+
+| y | the least g, by that formula | missed | found | the manual says |
+| --- | --- | --- | --- | --- |
+| 0.3 | 18 | | 20 | 20 |
+| 1 | 31 | 30 | 35 | 40 |
+| 5 | 73 | 70 | 80 | 100 |
+
+A smaller margin than 1.25 would lower these numbers, but it is already too small for strong linkage. So the promise was corrected, and the search was left alone.
+
+**The review called a parent and child one person** where PC-Relate gave them an impossible kinship ([N1970](bugs/N1970-the-review-calls-relatives-one-person.md)).
+
+**On a running cluster** nothing else broke.
+
+- A cluster of 5be2bace stored two results, one of them for the 379 Europeans, and was upgraded. New requests reused neither search. The tiles of both searches and both lists were then
+  damaged, and came back with the same hashes. `verify` accepted the old files, and said that an earlier version had chosen their components.
+- A worker was killed during the search, twice. The files had the same bytes as without the fault.
+- Tiny, constant and nearly empty cohorts, inbred lines, `--train`, `--pcs`, a filtered view and `grm` gave a result that `verify` accepts, or a true refusal. The view was reused, and not verified.
+- Beside a small array, five or eight people from abroad got their component. Three did not, and the review named all three of their pairs.
+
+The cost has not grown. The CPU-seconds are those of a whole cluster of five workers, for 3,900 samples at 40,000 markers. Each was run twice on a busy machine, so only a large change would show.
+The steps were counted on a smaller cohort.
+
+| missing calls | steps, version 4 | version 5 | CPU-seconds, 5be2bace | now |
+| --- | --- | --- | --- | --- |
+| none | 18 | 17 | 25, 21 | 24, 17 |
+| 1% | 29 | 30 | 32, 27 | 24, 25 |
+
+**The tests that version 5 changed.**
+
+| test | verdict |
+| --- | --- |
+| N1621's expected failure | Stricter. The same cohort must now give the first degree. |
+| N1625's expected failure | Stricter. The same cohort must give exactly one component. |
+| N1626's expected failure | Its claim is withdrawn, and the manual says so. The new test holds the remedy to its word. |
+| "two from abroad", now three | Weaker on purpose, since the rule for two is gone. The job's test checks that the review names the two. |
+| the review's sentence in the job's test | As strict, and it now uses the default search, where it had used `pcs=0`. |
+| the new test of the rates | It has teeth. Version 4 fails it with two arrays and with linkage, though not on the plain cohorts. |

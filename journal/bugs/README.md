@@ -639,3 +639,5 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1902 | [`qc` calls clean admixed people contaminated, and the manual removes them](N1902-qc-calls-admixed-people-contaminated.md) | a testing model |
 | N1903 | [A name in decomposed Unicode matches nobody in `--remove`](N1903-a-decomposed-name-matches-nobody.md) | a testing model |
 | N1904 | [plink2's `vcf-dosage=HDS-force` is refused as fractional](N1904-plink2s-hds-is-refused.md) | a testing model |
+| N1970 | [PC-Relate's review calls two people of a rare ancestry one person](N1970-the-review-calls-relatives-one-person.md) | a testing model |
+| N1971 | [The manual promises that PC-Relate removes any ancestry of 20 samples, which a large cohort can hide](N1971-twenty-samples-are-too-few-in-a-large-cohort.md) | a testing model |
