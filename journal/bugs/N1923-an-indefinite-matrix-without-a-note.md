@@ -6,6 +6,6 @@ Status: fixed. Found by a testing model.
 
 **Cause.** Each entry is a mean over other markers, so the matrix is no product of a matrix with its transpose.
 
-**Fix.** The numbers stay. The command, `.grm.json` and Python say that the matrix may not be positive semi-definite, and what to do.
+**Fix.** The numbers stay. The command, `.grm.json` and Python's description of the matrix say that the matrix may not be positive semi-definite, and what to do.
 
 **Test.** `tests/cli/test_undefined_entries.py`.

@@ -1,6 +1,5 @@
 """`kinmul grm` computes a genomic relationship matrix."""
 
-import warnings
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -97,7 +96,6 @@ def download_matrix(
         method=matrices.method_of(matrix),
     )
     with showing_warnings(), bar(f"fetch {paths[0].name}") as progress:
-        warnings.simplefilter("ignore", matrices.IndefiniteWarning)  # the description below says it
         matrix.save(prefix, format=format, progress=progress)
     answer = {**job.info.model_dump(), "out": paths, "matrix": matrices.statement(matrix)}
     confirm(f"Wrote {', '.join(map(str, paths))}.\n{matrix.describe()}", answer, json)

@@ -51,15 +51,12 @@ _OWN_ENDINGS = {".bin", ".mtx", ".sp", ".txt", ".txt.gz"}  # of the files that h
 _MAIN_ENDINGS = (*sorted(_OWN_ENDINGS), "", ".gz", ".zst")  # GCTA's and plink2's text goes by the .grm.id too
 
 
-class IndefiniteWarning(UserWarning):
-    """A matrix has missing calls, so it may not be positive semi-definite."""
-
-
 class _Matrix(StoredResult):
     """What whole and sparse relationship matrices have in common."""
 
     def _repr_html_(self) -> str:
-        return facts.html(facts.of_result(self.outline, self.shape))
+        note = {"note": INDEFINITE} if _has_missing(self) else {}
+        return facts.html(facts.of_result(self.outline, self.shape) | note)
 
     @property
     def samples(self) -> list[str] | None:
@@ -97,7 +94,8 @@ class RelationshipMatrix(_Matrix, TiledMatrix[np.float64]):
     _undefined: NDArray[np.int64] | None = None  # each sample's number of NaN, once all have been seen
 
     def __repr__(self) -> str:
-        return f"<kinmul.RelationshipMatrix of job {self.outline.job}: {len(self):,} samples>"
+        note = ", with missing calls, so perhaps not positive semi-definite" * _has_missing(self)
+        return f"<kinmul.RelationshipMatrix of job {self.outline.job}: {len(self):,} samples{note}>"
 
     def describe(self) -> str:
         """Says which matrix this is, since they are easily mistaken for each other."""
@@ -190,13 +188,6 @@ class RelationshipMatrix(_Matrix, TiledMatrix[np.float64]):
     def _warnings_of_entries(self) -> list[str]:
         counts = self.undefined_entries()
         return undefined_notes.describe(counts, self.ids[0], sparse=False) if counts.any() else []
-
-    def _warn(self) -> None:
-        """The command and the page show `INDEFINITE` in the description, which Python does not print."""
-        for text in self.warnings():
-            warnings.warn(text, stacklevel=3)
-        if _has_missing(self):
-            warnings.warn(INDEFINITE, IndefiniteWarning, stacklevel=3)
 
     def _grid(self, rows: NDArray[np.intp], columns: NDArray[np.intp]) -> NDArray[np.float64]:
         return self._warn_of_nan(super()._grid(rows, columns))
