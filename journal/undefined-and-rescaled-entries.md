@@ -40,10 +40,8 @@ so this is tolerable for thousands of such samples. For 100,000 it would take fa
 
 **A second bug behind the first.** The obvious advice was "train on one panel". Trying it showed that a projection is a mean over all of a
 sample's calls, also at markers that no training sample has. With 10% of such calls, samples lay at 0.90 of their place, and with all of
-them at exactly 0 ([N1925](bugs/N1925-a-projection-shrinks-if-the-training-set-lacks-markers.md)). The share is exactly the error, so the
-job now fails if it is over the 5% that the manual already allows a projection. Dividing by the known calls instead would give an answer. It
-was not built, because the loadings' file cannot yet say that a marker is unknown, so `pca` and `project` would disagree
-([N1926](bugs/N1926-project-counts-markers-without-a-loading.md)).
+them at exactly 0 ([N1925](bugs/N1925-a-projection-shrinks-if-the-training-set-lacks-markers.md)). The first fix refused a job in which that share was
+over 5%. It was replaced by one that [gives the right answer](markers-without-a-loading.md).
 
 ## Undefined entries of a sparse matrix
 
@@ -78,4 +76,5 @@ animals are named. A random chip of the same size has none named.
 
 Whether a matrix is indefinite takes its lowest eigenvalue, which costs more than the matrix. That it may be is a fact of the input: calls
 are missing. Nearly every real cohort has some, so the sentence is part of the matrix's description, and not a note that users would
-learn to skip. Python shows no description, so there it is a warning.
+learn to skip. In Python it was first a warning, which stopped ordinary programs under `-W error`
+([N1981](bugs/N1981-every-matrix-with-a-missing-call-warns.md)). Now it is in the matrix's `repr` and description.

@@ -6,6 +6,6 @@ Status: fixed. Found by simulation.
 
 **Cause.** A projection is a mean over all of a sample's calls, and a marker that no training sample has gets no loading.
 
-**Fix.** The job fails if over 5% of a projected sample's calls are at such markers, and `verify` fails such a result of an earlier version. [N1926](N1926-project-counts-markers-without-a-loading.md) is what remains.
+**Fix.** [Such markers do not count](../markers-without-a-loading.md), so the result is that of the cohort without them. `verify` fails a result of an earlier version if they make up over 5% of a projected sample's calls.
 
 **Test.** `tests/steps/test_shared_markers.py`.

@@ -37,6 +37,14 @@ def words(done):
     return " ".join((done.stdout + done.stderr).split())
 
 
+def as_an_earlier_version(result, data, trains):
+    """Gives the result the components and the plan that a version which marked no marker would have had."""
+    earlier = msgspec.structs.replace(pca.Pca.of(1, trains, 100), version=pca.FITTING_LOADINGS)
+    result._answer = local.run(earlier, data.calls)
+    result.provenance["plan"]["reducer"] = json.loads(msgspec.json.encode(earlier))
+    return result
+
+
 def assert_names_the_undefined(said, samples=60):
     assert f"have no relationship: {samples - 1 + 6:,}." in said and "(1): fs5 s5." in said
     assert f"(5): fs0 s0, fs1 s1, fs{samples - 3} s{samples - 3}," in said
@@ -73,9 +81,10 @@ def test_every_read_in_python_names_undefined_entries_across_tiles(client, tmp_p
 def test_only_a_matrix_with_missing_calls_may_be_indefinite(client):  # noqa: F811
     complete, lacking = (study(30, 200, missing=share).calls for share in (0, 0.01))
     matrix = kinmul.grm(complete, client=client)
-    assert said_by(matrix.to_numpy) == "" and "definite" not in matrix.describe()
+    assert said_by(matrix.to_numpy) == "" and "definite" not in matrix.describe() + repr(matrix)
     matrix = kinmul.grm(np.where(lacking == 3, np.nan, lacking), client=client, **PAIRWISE)
-    assert "semi-definite" in said_by(matrix.to_numpy) and matrix.warnings() == []
+    assert all("semi-definite" in each for each in (matrix.describe(), repr(matrix), matrix._repr_html_()))
+    assert said_by(matrix.to_numpy) == "" and matrix.warnings() == []
 
 
 def test_a_smaller_chip_is_named_under_vanradens_formula_alone(run, client):  # noqa: F811
@@ -106,14 +115,65 @@ def test_a_cohort_that_grew_by_another_panel_has_no_components(client, tmp_path)
 )
 def test_verify_fails_the_undefined_components_of_an_earlier_version(client, tmp_path, trains, fault):  # noqa: F811
     bed = write(data := two_panels(), tmp_path / "a.bed")
-    earlier = msgspec.structs.replace(pca.Pca.of(1, trains, 100), version=pca.FITTING_LOADINGS)
-    answer = local.run(earlier, data.calls)
-    result = kinmul.pca(bed, 1, client, train=np.arange(60) > 5, **PAIRWISE)
-    result._answer = answer
-    result.provenance["plan"]["reducer"] = json.loads(msgspec.json.encode(earlier))
-    result.save(tmp_path / "a")
+    as_an_earlier_version(kinmul.pca(bed, 1, client, train=np.arange(60) > 5, **PAIRWISE), data, trains).save(
+        tmp_path / "a"
+    )
     with pytest.raises(kinmul.Corrupt, match=fault):
         kinmul.verify(tmp_path / "a.eigenvec", bed, **PAIRWISE)
+
+
+@pytest.mark.parametrize("typed", [0, 3])
+def test_project_counts_only_the_markers_that_have_loadings(run, client, typed):  # noqa: F811
+    data, trains = study(160, 1500), np.arange(160) < 120
+    data.calls[:] = local.populations(160, 1500, groups=2)
+    true = local.run(local.Pca().of(1, trains, 100), data.calls).by_sample[120:, 1]
+    data.calls[typed:120, 1::2] = 3
+    merged, new = write(data, Path("a.bed")), write(data.take(slice(120, None)), Path("b.bed"))
+    result = kinmul.pca(merged, 1, client, train=trains, **PAIRWISE)
+    result.save("a")
+    assert np.isnan(result.frequencies).nonzero()[0].tolist() == list(range(1, 1500, 2))
+    run("project b.bed --onto a -o b")
+    scores = np.loadtxt("b.eigenvec", usecols=2)
+    assert abs(abs(scores @ true / (true @ true)) - 1) < 0.05
+    assert np.allclose(scores, result.scores[120:, 0], 0, 1e-6)
+    kinmul.verify("a.eigenvec", merged, **PAIRWISE)
+    kinmul.verify("b.eigenvec", new, onto="a")
+    Path("a.loadings").write_text(Path("a.loadings").read_text().replace("nan", "0"))
+    with pytest.raises(kinmul.Corrupt):
+        kinmul.verify("a.eigenvec", merged, **PAIRWISE)
+
+
+def test_verify_passes_loadings_that_were_fitted_for_a_few_samples_of_a_small_array(client, tmp_path):  # noqa: F811
+    data = study(200, 4000)
+    data.calls[:] = local.populations(200, 4000, groups=2)
+    data.calls[1:190, :80] = data.calls[:1, 200:] = data.calls[190:, 200:] = 3
+    result = kinmul.pca(
+        bed := write(data, tmp_path / "a.bed"), 1, client, train=np.arange(200) < 190, **PAIRWISE
+    )
+    assert np.isnan(result.frequencies).sum() == 80
+    result.save(tmp_path / "a")
+    kinmul.verify(tmp_path / "a.eigenvec", bed, **PAIRWISE)
+
+
+def test_earlier_loadings_are_refused_only_if_they_may_hide_markers_without_a_loading(client, tmp_path):  # noqa: F811
+    data, trains = study(60, 400, missing=0.01), np.arange(60) < 50
+    data.calls[:50, 300:] = 0
+
+    def earlier():
+        bed = write(data, tmp_path / "a.bed")
+        result = as_an_earlier_version(kinmul.pca(bed, 1, client, train=trains, **PAIRWISE), data, trains)
+        result.save(tmp_path / "a")
+        return bed, result
+
+    bed, result = earlier()
+    kinmul.verify(tmp_path / "a.eigenvec", bed, **PAIRWISE)
+    placed = kinmul.project(bed, tmp_path / "a", client, **PAIRWISE)
+    assert np.array_equal(placed.scores[50:], result.scores[50:])
+    data.calls[:50, 300:] = 3
+    bed, result = earlier()
+    for onto in tmp_path / "a", result:
+        with pytest.raises(kinmul.Refused, match=r"earlier version.* calls of s50 .*`kinmul pca` again"):
+            kinmul.project(bed, onto, client, **PAIRWISE)
 
 
 def test_frames_tell_apart_samples_that_are_numbered_within_families(client, tmp_path):  # noqa: F811

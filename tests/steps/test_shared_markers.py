@@ -1,10 +1,11 @@
-"""A PCA is refused exactly if its relationship matrix, or a projection, is undefined."""
+"""A PCA is refused exactly if its matrix is undefined, and a marker without a loading does not count."""
 
 import numpy as np
 import pytest
 
-from kinmul.analyses.steps import pair_counts, shared_markers
+from kinmul.analyses.steps import marker_subset, pair_counts, shared_markers
 from kinmul.analyses.steps.interface import NoAnswer
+from kinmul.analyses.steps.pca import Projection
 from tests.steps.local import Pca, exact_components, plainly, populations, run, sine
 
 
@@ -78,20 +79,49 @@ def test_both_panels_are_projected_if_those_train_who_have_both(two_panels):
     assert np.corrcoef(scores, whole)[0, 1] > 0.95
 
 
-def test_a_panel_is_not_projected_onto_the_components_of_the_other(two_panels):
-    with pytest.raises(NoAnswer, match="sample 31 cannot be projected: 600 of its 600 calls"):
-        run(planned(Pca().of(1, np.arange(120) < 30, 100)), two_panels)
+def test_a_panel_has_no_place_on_the_components_of_the_other(two_panels):
+    scores = run(planned(Pca().of(1, np.arange(120) < 30, 100)), two_panels).by_sample[:, 1]
+    assert np.isnan(scores).nonzero()[0].tolist() == list(range(30, 60))
 
 
-def test_a_projection_is_within_five_per_cent_or_refused_if_the_training_set_lacks_markers():
-    calls, trains = populations(200, 4000, groups=2), np.arange(200) < 100
-    whole = run(Pca().of(1, trains, 100), calls).by_sample[100:, 1]
-    calls[trains, 3850:] = 3
-    scores = run(planned(Pca().of(1, trains, 100)), calls).by_sample[100:, 1]
+@pytest.mark.parametrize("way", ["counted", "kept", "approximate"])
+def test_markers_that_no_training_sample_has_change_no_bit(monkeypatch, way):
+    monkeypatch.setattr(marker_subset, "_NARROWEST_READ", 4)
+    monkeypatch.setattr(pair_counts, "SLAB", 512)
+    if way != "counted":
+        monkeypatch.setattr(pair_counts, "MOST_SAMPLES", 0)
+    calls, trains = populations(300, 3001, missing=0.005), np.arange(300) < 250
+    known = np.random.default_rng(0).random(3001) < 0.6
+    calls[np.ix_(trains, ~known)] = 3
+    analysis = planned(Pca().of(2, trains, 100, every_pair=way == "kept"))
+    answer, without = run(analysis, calls), run(analysis, calls.compress(known, axis=1))
+    assert np.array_equal(answer.summary, without.summary)
+    assert np.array_equal(answer.by_sample, without.by_sample)
+    assert np.array_equal(answer.by_marker[known], without.by_marker)
+    assert np.isnan(answer.by_marker[~known, 0]).all() and not answer.by_marker[~known, 1:].any()
+
+
+@pytest.mark.parametrize("typed", [0, 1, 2, 5, 20, 100])
+@pytest.mark.parametrize("shared", [3850, 3700, 2000])
+def test_a_projection_keeps_its_scale_if_few_training_samples_have_some_markers(typed, shared):
+    calls, trains = populations(300, 4000, groups=2), np.arange(300) < 200
+    whole, others = run(Pca().of(1, trains, 100), calls).by_sample[200:, 1], calls[200:].copy()
+    calls[typed:200, shared:] = 3
+    answer = run(planned(Pca().of(1, trains, 100)), calls)
+    scores = answer.by_sample[200:, 1]
     assert abs(abs(scores @ whole / (whole @ whole)) - 1) < 0.05
-    calls[trains, 3700:] = 3
-    with pytest.raises(NoAnswer, match=r"300 of its 4,000 calls .*like it: 99.*--geno"):
-        run(planned(Pca().of(1, trains, 100)), calls)
+    projected = run(planned(Projection(components=1)), others, answer.by_marker.T.copy()).by_sample
+    assert np.abs(projected[:, 1] - scores).max() < 1e-6
+    assert np.allclose(projected[:, 0], np.isfinite(answer.by_marker[:, 0]).mean())
+
+
+@pytest.mark.parametrize("typed", [1, 5, 20])
+def test_a_small_array_with_markers_of_its_own_keeps_its_scale_though_few_of_its_samples_train(typed):
+    calls, trains = populations(600, 12_000, groups=2), np.arange(600) < 500
+    whole = run(Pca().of(1, trains, 100), calls).by_sample[500:, 1]
+    calls[typed:500, :450] = calls[:typed, 1000:] = calls[500:, 1000:] = 3
+    scores = run(planned(Pca().of(1, trains, 100)), calls).by_sample[500:, 1]
+    assert abs(abs(scores @ whole / (whole @ whole)) - 1) < 0.1
 
 
 def test_a_sample_without_any_call_is_no_reason_to_refuse():

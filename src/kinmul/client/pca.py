@@ -158,6 +158,7 @@ def request_projection(
         given, reading = requests.resolve(client, b), read_lists(reading)
         [cohort] = read_inputs(given, None, replace(reading, autosomes_if_known=not all_chromosomes))
         held, cohort = loadings.match(cohort, reading)
+        loadings.require_to_place(held, cohort)
     for note in mostly_not_found([cohort], reading):
         monitor.note(note)
     stored = requests._store(

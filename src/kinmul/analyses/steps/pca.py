@@ -6,7 +6,10 @@ the number of markers at which both samples have a call. With missing calls and 
 for an approximation, a pair's number is instead taken to be the markers times both call rates.
 
 A sample's projection is the mean, over its calls, of its standardised genotype times the marker's loading.
-Loadings are sums over the training samples, unless those would misplace the training samples themselves.
+Loadings are sums over the training samples, unless those would misplace some of the cohort's samples.
+
+A marker has no loading if no training sample has it, or if too few have it to fit one. Its frequency is then
+NaN, and it does not count in any sample's mean. Counting it as a 0 would place samples too near to zero.
 """
 
 import math
@@ -22,8 +25,9 @@ from numpy.typing import NDArray
 
 from kinmul.analyses.grm import HAPLOID_CALLS
 from kinmul.analyses.review import too_few_to_place
-from kinmul.analyses.steps import ancestry, lanczos, pair_counts, shared_markers, standardised
+from kinmul.analyses.steps import ancestry, called_fit, lanczos, pair_counts, shared_markers, standardised
 from kinmul.analyses.steps.interface import Analysis, Answer, Genotypes, MatrixStep, NoAnswer, Steps
+from kinmul.analyses.steps.marker_subset import at_markers, spread
 from kinmul.analyses.steps.standardised import Standardised
 from kinmul.arithmetic.thin import dense
 from kinmul.arithmetic.thin.dense import Matrix, Vectors
@@ -43,7 +47,8 @@ VERSION, _FIRST_ROUNDING = 2, 1e-6
 WITH_MISSING_CALLS = 3
 MARKING_FEW_CALLS = 4  # of `Pca`. Version 3 did not mark the samples that have too few calls
 FITTING_LOADINGS = 5  # of `Pca`. Version 4 did not test `MOST_MISPLACEMENT`
-SHARING_MARKERS = 6  # of `Pca`. Version 5 took two samples that share no marker to be unrelated
+# Of `Pca`. Version 5 took two samples that share no marker to be unrelated, and gave every marker a loading.
+SHARING_MARKERS = 6
 MOST_MISPLACEMENT = 0.05  # of a component's length, by which the training samples' projections may miss it
 MOST_MISPLACEMENT_OF_NOISE = 0.5  # of one that does not stand out, which they miss by the share missing
 # Each missing call adds a rounding error to a sample's sum, and the sum is divided by its call rate. So if
@@ -68,7 +73,8 @@ def require_components(components: int, training: int, markers: int) -> None:
 class Projection(Analysis, frozen=True, tag="projection"):
     """Its numbers are the markers' folded frequencies, and then their loadings on each component.
 
-    Its answer has a row for each sample: the call rate, and the projection onto each component.
+    Its answer has a row for each sample: the share of the markers at which it has a call that counts, and
+    the projection onto each component.
     """
 
     components: int = COMPONENTS
@@ -93,13 +99,20 @@ class Projection(Analysis, frozen=True, tag="projection"):
 
     def steps(self, genotypes: Genotypes, numbers: Vectors | None) -> Steps[Answer]:
         assert numbers is not None
-        if not (np.abs(numbers) < 1e15).all() or np.abs(numbers[0]).max() > 0.5:
+        counted = ~np.isnan(numbers[0])
+        is_consistent = counted.any() and not numbers[1:, ~counted].any()
+        numbers = numbers if counted.all() else numbers.compress(counted, axis=1)
+        if not (is_consistent and (np.abs(numbers) < 1e15).all()) or np.abs(numbers[0]).max() > 0.5:
             raise NoAnswer("its second cohort does not hold frequencies and loadings; use `kinmul project`")
-        rates = yield from standardised.call_rates(genotypes)
-        z = Standardised(genotypes, numbers[0], fine=bool(self.version) and _has_few_calls(rates))
-        scores = yield from _projected(z, numbers[1:], rates)
+        rates, scores = yield from at_markers(counted, self._place(_only(counted, genotypes), numbers))
+        rates *= numbers.shape[1] / genotypes.markers
         by_sample = _with_first(rates, scores)
         return Answer(by_sample[:0], by_sample, by_sample[:0])
+
+    def _place(self, genotypes: Genotypes, numbers: Vectors) -> Steps[tuple[Matrix, Matrix]]:
+        rates = yield from standardised.call_rates(genotypes)
+        z = Standardised(genotypes, numbers[0], fine=bool(self.version) and _has_few_calls(rates))
+        return rates, (yield from _projected(z, numbers[1:], rates))
 
     def usual_products(self) -> tuple[int, int]:
         return 1, self.components
@@ -176,6 +189,19 @@ class Pca(Analysis, frozen=True, tag="pca"):
         return standardised.planes_of(has_missing) + once * (not self.keeps_matrix)
 
     def steps(self, genotypes: Genotypes, numbers: Vectors | None) -> Steps[Answer]:
+        if self.version < SHARING_MARKERS or not genotypes.has_missing:
+            return (yield from self._solve(genotypes, genotypes.markers))
+        [training_calls] = yield from shared_markers.calls_by_marker(self.trains(genotypes.samples)[None])
+        if not (known := training_calls > 0).any():
+            raise NoAnswer("no training sample has any call")
+        solving = self._solve(_only(known, genotypes), genotypes.markers, training_calls[known])
+        answer = yield from at_markers(known, solving)
+        return Answer(answer.summary, answer.by_sample, _with_unknown(answer.by_marker, known))
+
+    def _solve(
+        self, genotypes: Genotypes, all_markers: int, training_calls: NDArray[np.int64] | None = None
+    ) -> Steps[Answer]:
+        """The genotypes may have only some of `all_markers`. Earlier versions give no `training_calls`."""
         rates = yield from standardised.call_rates(genotypes)
         trains = self.trains(genotypes.samples) & (rates > 0)
         if (count := int(trains.sum())) <= self.components:
@@ -211,16 +237,22 @@ class Pca(Analysis, frozen=True, tag="pca"):
                 f"component {self.components} is {values[0] / values[-1]:,.0f} times weaker than the first, "
                 "and single precision cannot part it from the next; ask for fewer components"
             )
-        loadings = found.loadings
-        if self.version >= FITTING_LOADINGS and _misplaces(genotypes, found, trains, rates):
-            loadings = yield from self._fitted_loadings(genotypes, z, found, trains, rates)
-            scores = yield from _projected(z, loadings, rates)
+        by_marker = _with_first(frequencies, found.loadings)
+        misplaces = self.version >= FITTING_LOADINGS and _misplaces(genotypes, found, trains, rates)
+        if training_calls is not None and not misplaces:
+            misplaces = yield from _has_unusual_markers(calls, training_calls)
+        if misplaces and count > 1 + self.components:  # or a regression has too few samples
+            fits = np.ones(genotypes.markers, bool) if training_calls is None else _can_fit(training_calls)
+            fitting = self._fit(_only(fits, genotypes), frequencies[fits], found, trains)
+            loadings, scores, counted_calls = yield from at_markers(fits, fitting)
+            by_marker = _with_unknown(_with_first(frequencies[fits], loadings), fits)
+            calls = np.where(trains, calls, counted_calls)
         scores[:, trains] = found.vectors
         values = values / 2 if self.haploid else values
         summary = np.array([[count, *values], [passes, *found.residuals]], np.float32)
-        few = too_few_to_place(calls, genotypes.markers) & (rates > 0)
+        few, rates = too_few_to_place(calls, all_markers) & (calls > 0), calls / all_markers
         marks = np.where(few & (self.version >= MARKING_FEW_CALLS), np.where(trains, rates, -rates), trains)
-        return Answer(summary, _with_first(marks, scores), _with_first(frequencies, loadings))
+        return Answer(summary, _with_first(marks, scores), by_marker)
 
     def _require_shared_markers(
         self, genotypes: Genotypes, calls: NDArray[np.int64], trains: NDArray[np.bool_]
@@ -229,7 +261,16 @@ class Pca(Analysis, frozen=True, tag="pca"):
         samples, markers = genotypes.samples, genotypes.markers
         width = self.working_bytes(samples, markers) // (40 * (samples + markers))
         yield from shared_markers.require_for_training(calls, markers, trains, width)
-        yield from shared_markers.require_for_projecting(calls, markers, trains, MOST_MISPLACEMENT)
+
+    def _fit(
+        self, genotypes: Genotypes, frequencies: Vectors, found: "_Found", trains: NDArray[np.bool_]
+    ) -> Steps[tuple[Vectors, Matrix, NDArray[np.int64]]]:
+        """Fits the loadings. Returns them, with each sample's projection and its number of calls."""
+        rates = yield from standardised.call_rates(genotypes)
+        z = Standardised(genotypes, frequencies, fine=_has_few_calls(rates))
+        loadings = yield from self._fitted_loadings(genotypes, z, found, trains, rates)
+        scores = yield from _projected(z, loadings, rates)
+        return loadings, scores, np.rint(rates * genotypes.markers).astype(np.int64)
 
     def _fitted_loadings(
         self, genotypes: Genotypes, z: Standardised, found: "_Found", trains: NDArray[np.bool_], rates: Matrix
@@ -243,7 +284,7 @@ class Pca(Analysis, frozen=True, tag="pca"):
         regression = self._regression()
         model = yield from regression.regressed(genotypes, z.frequencies, trains, vectors)
         slopes = np.asarray(model.by_marker.T[1:] * z.weights, np.float32)
-        placed = (yield from _projected(z, slopes, rates))[:, trains]
+        placed = np.nan_to_num((yield from _projected(z, slopes, rates))[:, trains])
         if not ((lengths := dense.total((placed * found.vectors).T)) > 0).all():
             raise NoAnswer(
                 f"component {lengths.argmin() + 1} shows which calls are missing, and not the genotypes; ask "
@@ -451,6 +492,32 @@ class _KeptRelationships(_Relationships):
         return np.asarray(sums / self._scale)
 
 
+def _only(chosen: NDArray[np.bool_], genotypes: Genotypes) -> Genotypes:
+    return Genotypes(genotypes.samples, int(chosen.sum()), genotypes.has_missing)
+
+
+def _with_unknown(by_marker: Vectors, known: NDArray[np.bool_]) -> Vectors:
+    """Adds the rows of the markers that have no loading."""
+    if known.all():
+        return by_marker
+    whole = spread(by_marker.T, known)
+    whole[0, ~known] = _NO_CALLS
+    return whole.T
+
+
+def _can_fit(training_calls: NDArray[np.int64]) -> NDArray[np.bool_]:
+    """Whether each marker has enough training samples for a fitted loading.
+
+    With n of them, the regression's ridge leaves about n / (n + RIDGE) of a slope. The loadings are scaled
+    to suit the marker of the median call, so another marker may fall short of it by `MOST_MISPLACEMENT`.
+    Leaving a marker out costs a projection some precision, but does not move it on average.
+    """
+    ordered = np.sort(training_calls)
+    usual = int(ordered[np.searchsorted(2 * ordered.cumsum(), ordered.sum())])
+    own, of_usual = training_calls * (usual + called_fit.RIDGE), usual * (training_calls + called_fit.RIDGE)
+    return np.asarray(100 * (of_usual - own) <= round(100 * MOST_MISPLACEMENT) * of_usual)
+
+
 def _has_few_calls(rates: Matrix) -> bool:
     return bool(((rates > 0) & (rates < FEW_CALLS)).any())
 
@@ -466,12 +533,23 @@ def _outstanding(
 
 
 def _misplaces(genotypes: Genotypes, found: _Found, trains: NDArray[np.bool_], rates: Matrix) -> bool:
-    """Whether the summed loadings miss a component, and a regression has enough samples."""
+    """Whether the summed loadings miss a component."""
     limits = np.full(len(found.vectors), MOST_MISPLACEMENT_OF_NOISE)
     limits[list(_outstanding(genotypes, found, trains, rates))] = MOST_MISPLACEMENT
     pairs = zip(found.scores, found.vectors, strict=True)
     misses = np.sqrt([dense.total(np.square(placed[trains] - vector)) for placed, vector in pairs])
-    return bool((misses > limits).any()) and int(trains.sum()) > 1 + len(limits)
+    return bool((misses > limits).any())
+
+
+def _has_unusual_markers(calls: NDArray[np.int64], training_calls: NDArray[np.int64]) -> Steps[bool]:
+    """Whether summed loadings would misplace some sample, which `_misplaces` may not notice among many.
+
+    A summed loading is in proportion to the marker's training calls. So a sample lies too far in or out by
+    the factor by which the mean of those over its own markers differs from their mean over all.
+    """
+    [own] = yield from shared_markers.sums_over_calls(training_calls[None])
+    usual = calls * (int(training_calls.sum()) / len(training_calls))
+    return bool((np.abs(own - usual) > MOST_MISPLACEMENT * usual).any())
 
 
 def _require_little_distortion(

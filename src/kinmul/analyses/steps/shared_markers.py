@@ -35,48 +35,36 @@ def require_for_training(calls: Counts, markers: int, trains: Mask, width: int) 
         least = shared.min(axis=1)
         if not least.all():
             first = least.argmin()
-            raise NoAnswer(_describe_pair(calls, markers, chosen[first], uncleared[shared[first] == 0]))
+            raise NoAnswer(_describe_pair(calls, chosen[first], uncleared[shared[first] == 0]))
         is_cleared = (shared + least[:, None] > calls[chosen, None]).any(axis=0)
         uncleared = uncleared[~is_cleared]
 
 
-def require_for_projecting(calls: Counts, markers: int, trains: Mask, tolerance: float) -> Steps[None]:
-    """Raises `NoAnswer` if over this share of a sample's calls are at markers that no training sample has.
-
-    A projection is a mean over all of a sample's calls, and such a marker has no loading. So the sample
-    would be placed too near to zero, by exactly that share.
-    """
-    most_unknown = markers - calls[trains].max()
-    if not (~trains & (calls > 0) & (most_unknown > tolerance * calls)).any():
-        return
-    [known] = yield from _calls_at_markers_of(trains[None])
-    misplaced = np.flatnonzero(calls - known > tolerance * calls)
-    if len(misplaced):
-        first = misplaced[0]
-        raise NoAnswer(
-            f"sample {first + 1:,} cannot be projected: {calls[first] - known[first]:,} of its "
-            f"{calls[first]:,} calls are at markers that no training sample has, so it would be placed too "
-            f"near to zero (samples like it: {len(misplaced) - 1:,}). Drop those markers with --geno or "
-            "--extract, add samples that have them to --train, or leave such samples out with --remove. "
-            f"{_NUMBERING}"
-        )
+def calls_by_marker(groups: Mask) -> Steps[Counts]:
+    """(groups, markers): how many members of each group have a call at each marker."""
+    _, lacking = yield Step("samples", planes_of(has_missing=True), groups.astype(np.int32)[None])
+    return np.asarray(groups.sum(axis=1)[:, None] - lacking)
 
 
 def _calls_at_markers_of(groups: Mask) -> Steps[Counts]:
     """(groups, samples): each sample's calls at the markers that any member of a group has."""
-    planes = planes_of(has_missing=True)
-    _, lacking = yield Step("samples", planes, groups.astype(np.int32)[None])
-    thin = np.zeros((2, *lacking.shape), np.int32)
-    thin[1] = lacking < groups.sum(axis=1)[:, None]
-    [missed] = yield Step("markers", planes, thin)
-    return np.asarray(thin[1].sum(axis=1, dtype=np.int64)[:, None] - missed)
+    has = (yield from calls_by_marker(groups)) > 0
+    return (yield from sums_over_calls(has))
 
 
-def _describe_pair(calls: Counts, markers: int, sample: int, others: NDArray[np.intp]) -> str:
+def sums_over_calls(by_marker: Counts | Mask) -> Steps[Counts]:
+    """(rows, samples): each row's sum over the markers at which each sample has a call."""
+    thin = np.zeros((2, *by_marker.shape), np.int32)
+    thin[1] = by_marker
+    [missed] = yield Step("markers", planes_of(has_missing=True), thin)
+    return np.asarray(by_marker.sum(axis=1)[:, None] - missed)
+
+
+def _describe_pair(calls: Counts, sample: int, others: NDArray[np.intp]) -> str:
     other = others.min()
     more = f" and {len(others) - 1:,} more" if len(others) > 1 else ""
     return (
-        f"sample {sample + 1:,} (called at {calls[sample]:,} of {markers:,} markers) shares no called marker "
+        f"sample {sample + 1:,} (called at {calls[sample]:,} markers) shares no called marker "
         f"with sample {other + 1:,} (called at {calls[other]:,}){more}. Their relationship is undefined, so "
         "there are no principal components. If such samples have failed, leave them out with --mind. If they "
         "were typed on panels without a common marker, analyse each panel by itself with --keep, or name the "

@@ -7,12 +7,13 @@ import json
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from typing import cast
+from typing import Any, cast
 
+import msgspec
 import numpy as np
 
 from kinmul.analyses.steps.interface import as_codes, from_packed_codes
-from kinmul.analyses.steps.pca import MOST_COMPONENTS
+from kinmul.analyses.steps.pca import MOST_COMPONENTS, MOST_MISPLACEMENT, SHARING_MARKERS, Pca
 from kinmul.analyses.steps.standardised import folded, unfolded
 from kinmul.arithmetic.thin.dense import Matrix, Vectors
 from kinmul.client.export.destinations import check_file, open_text, sidecar, together
@@ -22,9 +23,10 @@ from kinmul.data.cohorts.source import Source
 from kinmul.data.cohorts.view import Numbers, View
 from kinmul.data.labels import Marker, SourceLabels, Step, refuse_control_characters
 from kinmul.data.packing import pack
-from kinmul.data.tallies import Weights
+from kinmul.data.tallies import MISSED, SKIPPED, Weights
 from kinmul.data.text import position_of, read_text
 from kinmul.errors import Refused
+from kinmul.planning.plan import CohortFacts
 
 _MARKER_HEADINGS = ["CHROM", "POS", "ID", "A1", "OTHER"]
 _STAND_INS = 2048  # the samples of the panel that stands in for the loadings' cohort
@@ -37,6 +39,7 @@ class Loadings:
     numbers: Vectors  # for each marker: the folded frequency of its counted allele, and its loadings
     markers: list[Marker] | None
     steps: tuple[Step, ...] = ()  # that made the cohort which they come from
+    most_unmarked: int = 0  # as `most_unmarked` returns it
 
     def match(self, cohort: Source, reading: Reading) -> tuple[Source, Source]:
         """These numbers in the form of a cohort, and that cohort, at the same markers. Refuses others."""
@@ -60,6 +63,46 @@ class Loadings:
             held = held.take(cast(View, matched).columns.tolist()).noting(matched.steps[len(panel.steps) :])
         return held, cohort
 
+    def require_to_place(self, held: Source, cohort: Source) -> None:
+        """Refuses samples that these loadings may misplace. The arguments are what `match` has returned."""
+        frequencies, loadings = numbers_in(held)
+        counted = ~np.isnan(frequencies)
+        if not counted.any():
+            raise Refused(
+                "bad-input",
+                f"{cohort.name} has none of the markers that have a loading in {self.name}; compute the "
+                "components with training samples that have its markers",
+            )
+        blank = ~loadings.any(axis=1)
+        if not (self.most_unmarked and blank.any()):
+            return
+        missed, missed_blank = cohort.tally(np.where([counted, blank], 0, SKIPPED))[:, :, MISSED]
+        calls, doubtful = counted.sum() - missed, np.minimum(blank.sum() - missed_blank, self.most_unmarked)
+        for row in np.flatnonzero(doubtful > MOST_MISPLACEMENT * calls)[:1].tolist():
+            raise Refused(
+                "bad-input",
+                f"{self.name} came from an earlier version of kinmul, which wrote zeros both for a marker "
+                "with one allele and for a marker that the training samples lacked. Up to "
+                f"{doubtful[row]:,} of the {calls[row]:,} calls of {cohort.labels.iid(row)} are at markers "
+                "that they may have lacked, so it could be placed too near to zero. Run `kinmul pca` again, "
+                "and project onto the new loadings",
+            )
+
+
+def most_unmarked(provenance: Mapping[str, Any]) -> int:
+    """The most markers that a PCA may have given loadings of 0 because its training samples lacked them.
+
+    Today such a marker has no frequency, but earlier versions did not mark it. All training samples, or all
+    but one, have a missing call there, so the cohort's number of missing calls bounds the markers.
+    """
+    analysis, cohort = (
+        msgspec.convert(provenance["plan"]["reducer"], Pca),
+        msgspec.convert(provenance["plan"]["a"], CohortFacts),
+    )
+    if analysis.version >= SHARING_MARKERS:
+        return 0
+    return cohort.missing // max(1, int(analysis.trains(cohort.samples).sum()) - 1)
+
 
 class _Panel:
     """Stands in for the cohort that loadings come from, with the counts that its frequencies predict."""
@@ -70,6 +113,7 @@ class _Panel:
     def count_codes(self, rows: Numbers, columns: Numbers) -> Numbers:
         p = self._frequencies[columns]
         shares = np.column_stack([(1 - p) ** 2, 2 * p * (1 - p), p**2, np.zeros_like(p)])
+        shares[np.isnan(p)] = 0, 0, 0, 1
         return np.asarray(np.rint(len(rows) * shares), np.int64)
 
     def tally(self, rows: Numbers, weights: Weights) -> Numbers:
@@ -136,10 +180,12 @@ def read_loadings(prefix: Path) -> Loadings:
         raise Refused(
             "bad-input", f"{path} does not name its markers as `kinmul pca` does: {error}"
         ) from None
-    if not (np.abs(numbers) < 1e15).all() or not ((numbers[:, 0] >= 0) & (numbers[:, 0] <= 1)).all():
+    if not (np.abs(numbers[:, 1:]) < 1e15).all() or ((numbers[:, 0] < 0) | (numbers[:, 0] > 1)).any():
         raise Refused("bad-input", f"{path} has a frequency outside 0 to 1, or a loading that is no number")
+    if numbers[np.isnan(numbers[:, 0]), 1:].any():
+        raise Refused("bad-input", f"{path} has a loading for a marker without a frequency")
     narrowed = np.column_stack([folded(numbers[:, 0]), numbers[:, 1:].astype(np.float32)])
-    return Loadings(path.name, narrowed, markers if headings else None, _steps(prefix, len(numbers)))
+    return Loadings(path.name, narrowed, markers if headings else None, *_history(prefix, len(numbers)))
 
 
 def read_table(
@@ -172,12 +218,13 @@ def read_table(
     return texts, labels, np.array(rows)
 
 
-def _steps(prefix: Path, markers: int) -> tuple[Step, ...]:
-    """From the provenance, if that is there. It also shows a file that was cut short."""
+def _history(prefix: Path, markers: int) -> tuple[tuple[Step, ...], int]:
+    """The steps and `most_unmarked`, from the provenance if it is there. That also shows a file cut short."""
     if not (path := sidecar(named(prefix, "eigenvec"))).exists():
-        return ()
+        return (), 0
     try:
-        cohort = json.loads(path.read_text())["provenance"]["inputs"][0]
+        provenance = json.loads(path.read_text())["provenance"]
+        cohort, unmarked = provenance["inputs"][0], most_unmarked(provenance)
         listed, steps = cohort["markers"], tuple(Step(**each) for each in cohort["steps"])
     except (ValueError, LookupError, TypeError) as error:
         raise Refused("bad-input", f"the provenance in {path} is damaged ({error!r})") from None
@@ -187,7 +234,7 @@ def _steps(prefix: Path, markers: int) -> tuple[Step, ...]:
             f"{named(prefix, 'loadings')} has {markers:,} markers, and by {path} it should have {listed}; "
             "fetch it again",
         )
-    return steps
+    return steps, unmarked
 
 
 def named(prefix: Path, ending: str) -> Path:

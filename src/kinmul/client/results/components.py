@@ -51,7 +51,7 @@ class Scores(StoredResult):
 
     @property
     def scores(self) -> Floats:
-        """Samples by components, in the cohort's order. A sample without any call has NaN."""
+        """Samples by components, in the cohort's order. A sample without a call that counts has NaN."""
         return self._answer.by_sample[:, 1 : 1 + self.shape[1]]
 
     def describe(self) -> str:
@@ -99,7 +99,7 @@ class Projections(Scores):
 
     @property
     def call_rates(self) -> Floats:
-        """The share of the markers at which each sample has a call."""
+        """The share of the markers at which each sample has a call. Only those with a loading count."""
         return self._answer.by_sample[:, 0]
 
     def _warnings_of_entries(self) -> list[str]:
@@ -139,7 +139,7 @@ class Components(Scores):
 
     @property
     def frequencies(self) -> NDArray[np.float64]:
-        """Of each marker's counted allele, among the training samples."""
+        """Of each marker's counted allele, among the training samples. NaN if it has no loading."""
         return unfolded(self._answer.by_marker[:, 0])
 
     @property
@@ -189,14 +189,15 @@ class Components(Scores):
 
     def _labelled_loadings(self) -> Loadings:
         name, rows = f"the loadings of job {self.outline.job}", self._answer.by_marker
+        unmarked = eigenvec.most_unmarked(self.provenance)
         if cohort := self._cohort():
-            return Loadings(name, rows, cohort.labels.markers, cohort.steps)
+            return Loadings(name, rows, cohort.labels.markers, cohort.steps, unmarked)
         warnings.warn(
             f"The cohort of job {self.outline.job} was deleted or is not shared with you, so the loadings "
             "do not name their markers, and a projection can pair them only by position.",
             stacklevel=3,
         )
-        return Loadings(name, rows, None)
+        return Loadings(name, rows, None, (), unmarked)
 
     def _cohort(self) -> Source | None:
         try:

@@ -34,6 +34,8 @@ _PAIRS_COUNTED = 5_000  # training samples, up to which later versions always co
 _FEW_CALLS = 0.05  # a call rate. Dividing by less magnifies the rounding of float32 too much
 _ABOVE_NOISE = 1.25  # times the largest eigenvalue of strangers, from which a component stands out
 _MOST_MISPLACEMENT = 0.05, 0.5  # of its length, and of another's, beyond which loadings are fitted
+_MARKING = 6  # the first version that marks the markers without a loading
+_RIDGE = 4  # samples, by which the regression shrinks a slope
 _BAND = 4096  # samples
 _OTHER_SWEEPS = 9  # at most, beside those of the search for an omitted component
 
@@ -59,7 +61,10 @@ def read(path: Path, source: Source, onto: Path | None, reading: Reading) -> tup
         raise Refused("bad-input", f"{path} does not list the {source.samples:,} samples of {source.name}")
     if not (onto or eigenvec.named(path, "loadings").exists()):
         raise Refused("bad-input", f"{path} has no loadings beside it; for a projection, give --onto PREFIX")
-    held, source = eigenvec.read_loadings(onto or path).match(source, reading)
+    stored = eigenvec.read_loadings(onto or path)
+    held, source = stored.match(source, reading)
+    if onto:
+        stored.require_to_place(held, source)
     (frequencies, loadings), trains, recorded = eigenvec.numbers_in(held), np.ones(len(scores), bool), {}
     version, kept = None, True
     try:
@@ -94,27 +99,38 @@ def compare(path: Path, saved: Saved, source: Source, progress: Progress | None)
         if not holds:
             raise Corrupt(f"{path} does not follow from {source.name}: {fault}; fetch or compute it again")
 
-    cohort = _Cohort(source, saved.frequencies, progress)
-    calls = np.concatenate(list(cohort.each(lambda _, codes: recheck_pca.calls(codes))))
+    counted, scores = ~np.isnan(saved.frequencies), np.nan_to_num(saved.scores)
+    require(counted.any(), "no marker has a loading")
+    whole = _Cohort(source, saved.frequencies, progress)
+    cohort = whole.at(counted)
+    calls = cohort.calls()
+    projected = cohort.times(saved.loadings[counted]) / np.maximum(calls, 1)[:, None]
+    trains, marks = np.zeros(len(calls), bool), (saved.version or 0) >= _MARKING or not counted.all()
+    if saved.values is not None:
+        cohort = whole.of_training(saved.trains, known_only=marks)
+        trains = saved.trains & ((own_calls := cohort.calls()) > 0)
+        calls = np.where(trains, own_calls, calls)
     require((np.isnan(saved.scores) == (calls == 0)[:, None]).all(), "only a sample without calls has NaN")
-    per_call, scores = 1 / np.maximum(calls, 1)[:, None], np.nan_to_num(saved.scores)
-    trains = saved.trains & (calls > 0) & (saved.values is not None)
-    projected = cohort.times(saved.loadings) * per_call
     require(_near(scores[~trains], projected[~trains]), "a sample's projection is wrong")
     if saved.values is None:
         return
     _require_shared_markers(path, cohort, calls, trains)
-    require(np.allclose(saved.frequencies, cohort.frequencies_among(trains), 1e-6, 0), "a frequency is wrong")
+    known, has_loading = cohort.chosen, counted[cohort.chosen]
+    frequencies = saved.frequencies[known][has_loading]
+    require(np.allclose(frequencies, cohort.frequencies[has_loading], 1e-6, 0), "a frequency is wrong")
+    cohort.frequencies[has_loading] = frequencies
     is_counted = saved.version != 1 and (saved.kept_matrix or saved.trains.sum() <= _PAIRS_COUNTED)
     matrix = _Relationships(cohort, trains, calls, is_counted=bool(is_counted))
     # `matrix` takes a haploid call for two alleles, so it is twice the true one.
     vectors, values = scores[trains], saved.values * (2 if is_haploid(source.steps) else 1)
     require(np.allclose(vectors.T @ vectors, np.eye(len(values)), 0, TOLERANCE), "they are not orthonormal")
     require((np.diff(values) <= 0).all() and values[-1] > 0, "the eigenvalues are not in order")
-    loadings, are_fitted = matrix.loadings(vectors, values)
-    require(_near(saved.loadings, loadings), "a loading or an eigenvalue is wrong")
+    loadings, are_fitted = matrix.loadings(vectors, values, marks=marks)
+    is_marked_rightly = not counted[~known].any() and np.array_equal(has_loading, ~np.isnan(loadings[:, 0]))
+    require(is_marked_rightly, "the wrong markers have loadings")
+    require(_near(saved.loadings[known], np.nan_to_num(loadings)), "a loading or an eigenvalue is wrong")
     images = projected[trains] + matrix.correction(vectors) / values
-    if are_fitted or _has_few_calls(calls[trains], source):  # few calls magnify the loadings' rounding
+    if are_fitted or _has_few_calls(calls[trains], cohort.source):  # they magnify the loadings' rounding
         images = matrix.times(vectors) / values
     rounding = _ROUNDING * values[0] / values if saved.version == 1 else _ROUNDING
     require(_near(images, vectors, rounding), "a component is no eigenvector")
@@ -133,16 +149,17 @@ def _require_shared_markers(
 
     def fail(fault: str) -> None:
         raise Corrupt(
-            f"the components in {path} are not valid: {fault}. Do not use them; `kinmul pca` now refuses "
-            "such a cohort, and says what to do"
+            f"the components in {path} are not valid: {fault}. Do not use them, and run `kinmul pca` again"
         )
 
     for one, other in itertools.islice(_without_shared_marker(source, calls, trains), 1):
         fail(f"the training samples {name(one)} and {name(other)} share no called marker")
     if (trains | (calls == 0)).all():
         return
-    known = sum(cohort.each(lambda rows, codes: recheck_pca.totals(codes[trains[rows]])[0])) > 0
-    shared = np.concatenate(list(cohort.each(lambda _, codes: recheck_pca.calls(codes[:, known]))))
+    known = cohort.totals_among(trains)[0] > 0
+    if known.all():
+        return
+    shared = cohort.at(known).calls()
     for row in np.flatnonzero(calls - shared > _MOST_MISPLACEMENT[0] * calls)[:1]:
         unknown = calls[row] - shared[row]
         fail(
@@ -168,9 +185,16 @@ def spans_components(source: Source, designs: Floats, trains: NDArray[np.bool_])
 
     Samples that did not train must be projected. Of over 5,000 that did, they may be those of --approx.
     """
-    unweighted = _Cohort(source, np.zeros(source.markers), None)
-    calls = np.concatenate(list(unweighted.each(lambda _, codes: recheck_pca.calls(codes))))
-    cohort = _Cohort(source, unweighted.frequencies_among(trains), None)
+    whole = _Cohort(source, np.zeros(source.markers), None)
+    return any(
+        _spans(whole.of_training(trains, known_only=marks), designs, trains, marks=marks)
+        for marks in ([True, False] if (whole.calls() < source.markers).any() else [True])
+    )
+
+
+def _spans(cohort: "_Cohort", designs: Floats, trains: NDArray[np.bool_], *, marks: bool) -> bool:
+    """As `spans_components`. Without `marks` every marker has a loading, as in earlier versions."""
+    source, calls = cohort.source, cohort.calls()
     ways = [False, True] if trains.sum() > _PAIRS_COUNTED else [True]
     trains, others = trains & (calls > 0), ~trains & (calls > 0)
     if any(_without_shared_marker(source, calls, trains)):
@@ -180,11 +204,11 @@ def spans_components(source: Source, designs: Floats, trains: NDArray[np.bool_])
         matrix = _Relationships(cohort, trains, calls, is_counted=is_counted)
         values, mixtures = np.linalg.eigh(basis[trains].T @ (images := matrix.times(basis[trains])))
         values, scores, images = values[:0:-1], basis @ mixtures[:, :0:-1], images @ mixtures[:, :0:-1]
-        loadings, _ = matrix.loadings(scores[trains], values)
-        projected = cohort.times(loadings)[others] / calls[others, None]
+        projected = cohort.project(matrix.loadings(scores[trains], values, marks=marks)[0])[others]
+        is_placed = ~np.isnan(projected[:, 0])
         if (
             _near(images / values, scores[trains], TOLERANCE)  # mixing close components adds their residuals
-            and _near(scores[others], projected, TOLERANCE)
+            and _near(scores[others][is_placed], projected[is_placed], TOLERANCE)
             and not matrix.omitted(scores[trains], values[-1])
         ):
             return True
@@ -208,24 +232,27 @@ class _Relationships:
     def times(self, vectors: Floats) -> Floats:
         return np.asarray(self._projected(self.by_marker(vectors)) + self.correction(vectors))
 
-    def loadings(self, vectors: Floats, values: Floats) -> tuple[Floats, bool]:
-        """As docs/pca.md defines them, and whether they are fitted."""
+    def loadings(self, vectors: Floats, values: Floats, *, marks: bool) -> tuple[Floats, bool]:
+        """As docs/pca.md defines them, and whether they are fitted. With `marks`, a marker may have NaN."""
         cohort, count, summed = self._cohort, len(vectors), self.by_marker(vectors) / values
         noise = np.square(1 + np.sqrt(count * (np.square(vectors) / self._calls).sum(axis=0)))
         misses = np.linalg.norm(self._projected(summed) - vectors, axis=0)
         limits = np.where(values > _ABOVE_NOISE * noise, *_MOST_MISPLACEMENT)
-        if not (misses > limits).any() or count <= 1 + len(values):
+        called = cohort.totals_among(self._trains)[0]
+        misplaces = (misses > limits).any() or (marks and _has_unusual_markers(cohort, called))
+        if not misplaces or count <= 1 + len(values):
             return summed, False
         basis, weights = (
             np.linalg.qr(np.column_stack([np.ones(count), vectors]))[0],
             np.zeros((len(self._trains), 1 + len(values))),
         )
         weights[self._trains] = basis / basis[0, 0]
-        variances = 2 * cohort.frequencies * (1 - cohort.frequencies)
-        slopes = (
-            ancestry.fit(cohort.source, weights)[1:] / np.sqrt(np.where(variances > 0, variances, np.inf))
-        ).T
-        return slopes / (self._projected(slopes) * vectors).sum(axis=0), True
+        fits = _have_enough(called) | (not marks)
+        variances = (2 * cohort.frequencies * (1 - cohort.frequencies))[fits]
+        slopes = np.full((len(fits), len(values)), np.nan)
+        slopes[fits] = ancestry.fit(cohort.at(fits).source, weights)[1:].T
+        slopes[fits] /= np.sqrt(np.where(variances > 0, variances, np.inf))[:, None]
+        return slopes / np.nansum(cohort.project(slopes)[self._trains] * vectors, axis=0), True
 
     def _projected(self, loadings: Floats) -> Floats:
         return np.asarray(self._cohort.times(loadings)[self._trains] / self._calls)
@@ -237,6 +264,20 @@ class _Relationships:
             self._cohort.expected_sweeps = _OTHER_SWEEPS + 2 * math.ceil(passes)
             found.append(largest)
         return found[-1] if found[-1] >= limit else 0
+
+
+def _has_unusual_markers(cohort: "_Cohort", called: Floats) -> bool:
+    """Whether the mean of `called` over some sample's markers is over 5% from its mean over all."""
+    own = np.concatenate(list(cohort.each(lambda _, codes: recheck_pca.sums_over_calls(codes, called))))
+    usual = cohort.calls() * (called.sum() / len(called))
+    return bool((np.abs(own - usual) > _MOST_MISPLACEMENT[0] * usual).any())
+
+
+def _have_enough(calls: Floats) -> NDArray[np.bool_]:
+    """Whether the ridge leaves each marker's slope at least 95% of what it leaves at the median call."""
+    ordered = np.sort(calls)
+    usual = ordered[np.argmax(ordered.cumsum() >= ordered.sum() / 2)]
+    return np.asarray(20 * calls * (usual + _RIDGE) >= 19 * usual * (calls + _RIDGE))
 
 
 def _correction(
@@ -294,8 +335,33 @@ def _near(found: Floats, expected: Floats, rounding: Floats | float = _ROUNDING)
 
 class _Cohort:
     def __init__(self, source: Source, frequencies: Floats, progress: Progress | None) -> None:
-        self.source, self.frequencies, self._progress, self._sweeps = source, frequencies, progress, 0
+        self.source, self.frequencies, self._progress = source, frequencies, progress
+        self._sweeps = itertools.count(1)  # shared with the cohorts that are taken from it
         self.expected_sweeps = 10 * _OTHER_SWEEPS
+        self.chosen = np.ones(source.markers, bool)  # among the markers of the cohort that it was taken from
+
+    def at(self, chosen: NDArray[np.bool_]) -> "_Cohort":
+        """The same cohort with only these markers."""
+        source = self.source if chosen.all() else self.source.take(np.flatnonzero(chosen).tolist())
+        some = _Cohort(source, self.frequencies[chosen], self._progress)
+        some.chosen, some._sweeps = chosen, self._sweeps
+        return some
+
+    def of_training(self, trains: NDArray[np.bool_], *, known_only: bool) -> "_Cohort":
+        """The same cohort with the training samples' frequencies, perhaps only at the markers they have."""
+        called, copies = self.totals_among(trains)
+        some = self.at((called > 0) | (not known_only))
+        some.frequencies = (copies / np.maximum(2 * called, 1))[some.chosen]
+        return some
+
+    def calls(self) -> NDArray[np.int64]:
+        return np.concatenate(list(self.each(lambda _, codes: recheck_pca.calls(codes))))
+
+    def project(self, loadings: Floats) -> Floats:
+        """Each sample's mean over its calls at the markers whose loadings are not NaN, or else NaN."""
+        some = self.at(counted := ~np.isnan(loadings[:, 0]))
+        calls = some.calls()
+        return np.asarray(some.times(loadings[counted]) / np.where(calls > 0, calls, np.nan)[:, None])
 
     def z(self, codes: NDArray[np.uint8]) -> Floats:
         return recheck_pca.standardised(codes, self.frequencies)
@@ -307,14 +373,14 @@ class _Cohort:
             lambda span: work(slice(*span), recheck_pca.codes_of(source.packed(*span), source.markers)),
             list(source.spans()),
         )
-        self._sweeps += 1
+        done = next(self._sweeps)
         if self._progress:
-            self._progress(self._sweeps, max(self._sweeps, self.expected_sweeps))
+            self._progress(done, max(done, self.expected_sweeps))
 
-    def frequencies_among(self, trains: NDArray[np.bool_]) -> Floats:
+    def totals_among(self, trains: NDArray[np.bool_]) -> Floats:
+        """For each marker, the number of these samples that are called, and their copies of the allele."""
         parts = self.each(lambda rows, codes: recheck_pca.totals(codes[trains[rows]]))
-        called, copies = sum(parts, np.zeros((2, 1)))
-        return np.asarray(copies / np.maximum(2 * called, 1))
+        return np.asarray(sum(parts, np.zeros((2, 1), np.int64)), np.float64)
 
     def times(self, by_marker: Floats) -> Floats:
         return np.concatenate(list(self.each(lambda _, codes: self.z(codes) @ by_marker)))

@@ -30,6 +30,10 @@ def calls(codes: NDArray[np.uint8]) -> NDArray[np.int64]:
     return np.asarray(np.count_nonzero(codes != _NO_CALL, axis=1))
 
 
+def sums_over_calls(codes: NDArray[np.uint8], by_marker: Floats) -> Floats:
+    return np.asarray((codes != _NO_CALL) @ by_marker)
+
+
 def standardised(codes: NDArray[np.uint8], frequencies: Floats) -> Floats:
     variances = 2 * frequencies * (1 - frequencies)
     z = codes - 2 * frequencies
