@@ -78,3 +78,21 @@ Whether a matrix is indefinite takes its lowest eigenvalue, which costs more tha
 are missing. Nearly every real cohort has some, so the sentence is part of the matrix's description, and not a note that users would
 learn to skip. In Python it was first a warning, which stopped ordinary programs under `-W error`
 ([N1981](bugs/N1981-every-matrix-with-a-missing-call-warns.md)). Now it is in the matrix's `repr` and description.
+
+## An independent check
+
+A testing model that wrote none of the above read its tests and used it on a running cluster.
+
+**The tests.** The work only added tests. It changed and removed none, so nothing became less strict. The check then replaced three of the
+new ones, because their mechanism is gone. Two expected a refusal of samples whose markers the training set lacks. Their successors expect
+the right scale, or NaN for exactly the samples that cannot be placed. The third expected a warning that a matrix may be indefinite, and
+now expects that sentence in the description. No second model has read these three.
+
+| tried | outcome |
+| --- | --- |
+| 379 real people with 0.1% and 5% of their calls removed, with user warnings as errors: both formulas, whole and sparse, `pca`, `project` and `verify` | One needless warning, [N1981](bugs/N1981-every-matrix-with-a-missing-call-warns.md). After its fix there was no warning and no refusal. |
+| training sets in which 0 to 200 samples have the larger of two arrays | [N1980](bugs/N1980-a-few-training-samples-halve-a-projection.md), now [fixed](markers-without-a-loading.md). |
+| the real people, with 60% of the markers removed from the training set | The projections equal those of the cohort without these markers. |
+| 5,200 training samples that lack a fifth of the markers, with `--approx` and with the kept matrix | The scores differ by 10⁻⁶, and `verify` passes the exact ones. |
+| 2,500 samples with 35% of their calls, at 3,000 markers | 17 seconds on a busy machine, and within 2 · 10⁻⁶ of the exact components. |
+| a sparse matrix of 5.8 million entries, with 700,000 undefined pairs | `save`, `read` and `verify` all count them exactly. |

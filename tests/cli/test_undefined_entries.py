@@ -155,6 +155,29 @@ def test_verify_passes_loadings_that_were_fitted_for_a_few_samples_of_a_small_ar
     kinmul.verify(tmp_path / "a.eigenvec", bed, **PAIRWISE)
 
 
+@pytest.mark.parametrize("typed", [0, 4])
+def test_pc_relate_finds_a_duplicate_whose_array_few_training_samples_have(client, tmp_path, typed):  # noqa: F811
+    data, trains = study(200, 8000), np.arange(200) < 160
+    data.calls[:] = local.populations(200, 8000, groups=2)
+    data.calls[typed:160, 1::2], data.calls[199] = 3, data.calls[198]
+    bed, options = write(data, tmp_path / "a.bed"), {"method": "pc-relate", "pcs": 1, "train": trains}
+    pairs = kinmul.kinship(bed, min=0.177, client=client, **options, **PAIRWISE)
+    assert pairs.read()[["row", "column"]].tolist() == [(198, 199)]
+    pairs.save(tmp_path / "a.kin0")
+    kinmul.verify(tmp_path / "a.kin0", bed, **PAIRWISE)
+
+
+def test_a_panel_that_cannot_be_placed_is_named(client, tmp_path):  # noqa: F811
+    data = two_panels()
+    bed, other = write(data, tmp_path / "a.bed"), write(data.take(slice(57, None)), tmp_path / "b.bed")
+    result = kinmul.pca(bed, 1, client, train=np.arange(60) < 2, **PAIRWISE)
+    assert np.isnan(result.scores[:, 0]).nonzero()[0].tolist() == [5, 57, 58, 59]
+    assert "markers that have a loading" in said_by(lambda: result.save(tmp_path / "a"))
+    kinmul.verify(tmp_path / "a.eigenvec", bed, **PAIRWISE)
+    placed = kinmul.project(other, tmp_path / "a", client, **PAIRWISE)
+    assert np.isnan(placed.scores).all() and "s57 (0 calls)" in placed.warnings()[0]
+
+
 def test_earlier_loadings_are_refused_only_if_they_may_hide_markers_without_a_loading(client, tmp_path):  # noqa: F811
     data, trains = study(60, 400, missing=0.01), np.arange(60) < 50
     data.calls[:50, 300:] = 0

@@ -75,7 +75,7 @@ class Scores(StoredResult):
     def _few_calls(self, rates: Floats) -> list[str]:
         calls = np.rint(rates.astype(float) * self.outline.markers).astype(np.int64)
         caution = describe_few_calls(self.ids[0], calls, self.outline.markers)
-        return [caution] if caution else []
+        return [f"{caution} Only calls at markers that have a loading count."] if caution else []
 
     def _ids(self) -> dict[str, list[str]]:
         ids = self.identities(columns=[])[0]
