@@ -7,7 +7,6 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
-| N1926 | [`project` places samples too near to zero if the training set lacked their markers](N1926-project-counts-markers-without-a-loading.md) | simulation |
 | N1132 | [Small jobs can wait behind larger ones, after 50,000 jobs beside one long job or behind a job that far outlasts its forecast](N1132-small-jobs-can-wait-behind-larger-ones.md) | a reviewing model |
 | N1138 | [A job waits until something is deleted if later uploads take its room](N1138-a-job-waits-for-room-until-something-is-deleted.md) | a reviewing model |
 | N1201 | [After a power cut, a store of four or more nodes waits for every node](N1201-a-larger-store-waits-for-every-node.md) | a reviewing model |
@@ -632,6 +631,9 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1923 | [A matrix with missing calls is indefinite, and nothing says so](N1923-an-indefinite-matrix-without-a-note.md) | a testing model |
 | N1924 | [A matrix's frame and a table's xarray view drop the FIDs](N1924-a-frame-drops-the-fids.md) | a testing model |
 | N1925 | [`pca --train` places samples too near to zero if the training set lacks their markers](N1925-a-projection-shrinks-if-the-training-set-lacks-markers.md) | simulation |
+| N1926 | [`project` places samples too near to zero if the training set lacked their markers](N1926-project-counts-markers-without-a-loading.md) | simulation |
+| N1980 | [A projection shrinks if only a few training samples have some of its markers](N1980-a-few-training-samples-halve-a-projection.md) | a testing model |
+| N1981 | [Every whole matrix with a missing call gives a warning in Python](N1981-every-matrix-with-a-missing-call-warns.md) | a testing model |
 | N1880 | [The methods paragraph states filters that were not applied](N1880-the-methods-paragraph-states-filters-that-were-not-applied.md) | a testing model |
 | N1881 | [Two builds with different answers have one version](N1881-two-builds-have-one-version.md) | a testing model |
 | N1900 | [Genotypes that are coded −1, 0 and 1 are read as missing calls](N1900-centred-genotypes-are-read-as-missing.md) | a testing model |
