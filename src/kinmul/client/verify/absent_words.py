@@ -31,7 +31,7 @@ class Words:
 def choose(recorded: Sequence[Sequence[Step]], reading: Reading, cohorts: int, batches: int) -> Words:
     """Returns the provenance's words, unless the user has given one that contradicts them."""
     given, found = reading.absent_words, _from_steps(recorded, cohorts, batches)
-    if any(recorded) and _agree(given, found, cohorts):
+    if any(recorded) and _agree(given, found, recorded[:cohorts]):
         return found
     if cohorts == 1 and batches:  # as in the command that appended them
         first, of_batch = absent.words_for(reading, [False, True])
@@ -40,9 +40,15 @@ def choose(recorded: Sequence[Sequence[Step]], reading: Reading, cohorts: int, b
     return Words(words, [words[0]] * batches, reading.absent)
 
 
-def _agree(given: list[str], found: Words, cohorts: int) -> bool:
-    last = (found.on_aligning or "missing,missing").split(",")
-    fitting = [{first or "missing", final} for first, final in zip(found.on_reading, last, strict=False)]
+def _agree(given: list[str], found: Words, recorded: Sequence[Sequence[Step]]) -> bool:
+    """Whether each given word was declared for its cohort, or has the effect that the provenance shows."""
+    cohorts, last = len(recorded), (found.on_aligning or "missing,missing").split(",")
+    if cohorts == 2 and given == ["missing"]:  # a lone `missing` overrides no cohort's word
+        return True
+    fitting = [
+        {first or "missing", final, *(str(step.value) for step in steps if step.step == ABSENT)}
+        for first, final, steps in zip(found.on_reading, last, recorded, strict=False)
+    ]
     of_batches = {word or "missing" for word in found.of_batches}
     if cohorts == 1 and of_batches:
         fitting = [fitting[0] | {"missing"}, of_batches]
