@@ -13,6 +13,7 @@ _LEAST_EFFECT = 0.01  # as of 0.45 against 0.55
 _LOPSIDED = 0.6  # the leaning of a frequency of 0.8
 _MIRRORED = 0.85  # of one cohort's mean leaning, that the other must have the other way
 _DEVIATIONS = 6  # by which opposite frequencies must exceed chance
+_RUNS, _RUN = 16, 128  # the first look is at so many runs of so many samples, so that it reads few chunks
 
 Leanings = NDArray[np.float64]  # for each marker, from -1 if nobody has the counted allele to 1 if all do
 
@@ -31,6 +32,28 @@ def refuse_opposite_frequencies(a_name: str, b_name: str, a: Counts, b: Counts) 
             "other; take 2 minus the array's genotypes there, or if they are right, call the counted "
             "allele's labels COUNTED, and the other's ALT",
         )
+
+
+def rows_of_first_look(samples: int) -> NDArray[np.int64]:
+    """Returns the rows to count for `clearly_agree`: all of a small cohort, or runs all over a large one."""
+    if samples <= _RUNS * _RUN:
+        return np.arange(samples)
+    starts = np.arange(_RUNS) * (samples - _RUN) // (_RUNS - 1)
+    return (starts[:, None] + np.arange(_RUN)).ravel()
+
+
+def clearly_agree(a: Counts, b: Counts) -> bool:
+    """Whether some samples' counts are so far from a refusal that the other samples need not be counted.
+
+    The same alleles must be the common ones, both overall and among the rarest and the commonest. Anything
+    less is judged by all samples, so the order of the samples cannot cause a refusal.
+    """
+    (one, sure_of_one), (other, sure_of_other) = _leanings(a), _leanings(b)
+    return _is_clearly_negative(-one * other) and all(
+        sure[tail] @ theirs[tail] >= 0
+        for sure, theirs in ((sure_of_one, other), (sure_of_other, one))
+        for tail in (sure > _LOPSIDED, sure < -_LOPSIDED)
+    )
 
 
 def copies(counts: Counts) -> Counts:

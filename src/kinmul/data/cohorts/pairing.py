@@ -8,7 +8,11 @@ from dataclasses import replace
 from kinmul.data.cohorts import absent
 from kinmul.data.cohorts.absent_steps import MEAN_ZEROS, declared_word
 from kinmul.data.cohorts.alignment import match
-from kinmul.data.cohorts.opposite_alleles import refuse_opposite_frequencies
+from kinmul.data.cohorts.opposite_alleles import (
+    clearly_agree,
+    refuse_opposite_frequencies,
+    rows_of_first_look,
+)
 from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.source import Source
 from kinmul.data.formats.arrays import CENTRED
@@ -27,7 +31,9 @@ def pair(a: Source, b: Source, reading: Reading, *, a_is_fixed: bool = False) ->
     in_doubt = _counted_allele_is_assumed(a, b)
     a, b = match(a, b, align=reading.align, allow_marker_loss=reading.allow_marker_loss, found=found)
     if in_doubt:
-        refuse_opposite_frequencies(a.name, b.name, a.count_codes(), b.count_codes())
+        some = (side.take_samples(rows_of_first_look(side.samples).tolist()) for side in (a, b))
+        if not clearly_agree(*(side.count_codes() for side in some)):
+            refuse_opposite_frequencies(a.name, b.name, a.count_codes(), b.count_codes())
     return a, b
 
 
