@@ -187,7 +187,7 @@ def as_an_earlier_version_recorded(path):
     path.write_text(json.dumps(notes))
 
 
-@pytest.mark.parametrize("words", ["merged,ref", "missing,ref", "missing,missing"])
+@pytest.mark.parametrize("words", ["merged,ref", "missing,ref", "missing,missing", "ref,ref"])
 def test_verify_finds_the_words_of_a_stored_cohort_and_of_an_earlier_version(user, tmp_path, words):
     client, people, out = user("ann"), study(5, 2001, seed=3), tmp_path / "out.npy"
     joint = variant_sites(people.take(slice(4)))
@@ -203,6 +203,17 @@ def test_verify_finds_the_words_of_a_stored_cohort_and_of_an_earlier_version(use
     as_an_earlier_version_recorded(out.with_suffix(".npy.json"))
     [caveat] = kinmul.verify(out, *files, align=True).caveats
     assert "Nobody declared" in caveat
+
+
+def test_verify_takes_the_commands_own_word_although_it_filled_nothing(user, tmp_path):
+    client, people, out = user("ann"), study(9, 201, seed=3), tmp_path / "out.npy"
+    files = (
+        write(people.take(slice(4), slice(150)), tmp_path / "chip.bed"),
+        write(people.take(slice(4, None)), tmp_path / "joint.vcf"),
+    )
+    stored = client.upload(files[0], absent="missing")
+    kinmul.multiply(stored, files[1], align=True, absent="ref", client=client).save(out)
+    assert kinmul.verify(out, *files, align=True, absent="ref").provenance_compared
 
 
 @pytest.mark.filterwarnings("ignore:The new samples")
@@ -226,6 +237,8 @@ def test_a_merged_file_that_was_stored_unasked_is_refused(user, tmp_path, monkey
     stored = client.upload(write(people, tmp_path / "merged.vcf"), missing="pairwise")
     with pytest.raises(kinmul.Refused, match="again with --absent merged"):
         kinmul.kinship(stored, missing="pairwise", client=client)
+    with pytest.raises(kinmul.Refused, match=r"bcftools merge.*again with --absent merged"):
+        client.submit(stored)
 
 
 @pytest.mark.parametrize("order", [1, -1], ids=["files first", "stored first"])

@@ -11,6 +11,7 @@ from kinmul.data.cohorts.batch_notes import of_alignment, of_grown
 from kinmul.data.cohorts.batches import fit, read_batch
 from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.sources import open_source
+from kinmul.data.cohorts.view import View
 from kinmul.data.labels import Step
 from tests.genotypes.storing import Stored
 from tests.genotypes.test_joint_files import SITES, frame_of, people
@@ -175,11 +176,39 @@ def test_other_words_and_two_for_one_cohort_are_refused(her, words):
         read(her, absent=words)
 
 
-def test_ref_leaves_failed_calls_alone_and_so_does_merged_in_one_persons_file(tmp_path):
+def test_ref_leaves_failed_calls_alone(tmp_path):
     data = study(12, 3001, missing=0.1)
-    for some, word in (data, "ref"), (data.take([0]), "merged"):
+    for some in data, data.take([0]):
         path = write(some, tmp_path / "calls.vcf")
-        assert np.array_equal(codes(*read(path, absent=word, missing="pairwise")), some.calls)
+        assert np.array_equal(codes(*read(path, absent="ref", missing="pairwise")), some.calls)
+
+
+@pytest.mark.parametrize("missing", ["refuse", "pairwise"])
+def test_merged_is_obeyed_for_one_person_who_was_cut_out_of_a_merged_file(tmp_path, missing):
+    path = write(merged(ALL).take([0]), tmp_path / "cut-out.vcf")
+    assert np.array_equal(codes(*read(path, absent="merged", missing=missing)), ALL.calls[:1])
+
+
+@pytest.mark.parametrize("missing", ["refuse", "pairwise"])
+def test_the_refusal_of_a_merges_gaps_gives_the_words_for_two_cohorts(tmp_path, panel, missing):
+    path = write(merged(variant_sites(ALL.take(slice(5)))), tmp_path / "merged.vcf")
+    with pytest.raises(Refused, match=r"bcftools merge.*--absent merged.*--absent missing,merged$"):
+        by_marker(read(panel, path, absent="missing,ref", missing=missing))
+    found = by_marker(read(panel, path, absent="missing,merged", missing=missing))
+    assert found == by_marker(read(panel, write(ALL.take(slice(5)), tmp_path / "whole.vcf")))
+
+
+def test_a_cohort_that_was_stored_with_chr_is_filled_and_one_that_also_lost_rare_markers_is_not(
+    tmp_path, panel
+):
+    path = write(variant_sites(ALL.take(slice(5))), tmp_path / "joint.vcf")
+    expected = by_marker(read(panel, path, absent="missing,ref", chr="1"))
+    for options in {"chr": "1"}, {"chr": "1,2"}:
+        cohort = stored(path, absent="ref", **options)
+        later = {} if options["chr"] == "1" else {"chr": "1"}
+        assert by_marker(read(panel, cohort, absent="missing", **later)) == expected
+        with pytest.raises(Refused, match="markers were dropped"):
+            read(panel, stored(path, absent="ref", maf=0.15, **options), absent="missing", **later)
 
 
 def test_a_stored_cohorts_gaps_cannot_be_filled(tmp_path):
@@ -235,6 +264,17 @@ def test_a_frames_counted_allele_is_judged_by_all_of_a_panel(tmp_path, order):
     frame = 2 - frame_of(data.take(slice(30)), 1)
     with pytest.raises(Refused, match="opposite alleles"):
         read(panel, frame, missing="pairwise")
+
+
+def test_a_large_panel_is_not_counted_whole_for_a_frame_that_clearly_agrees(tmp_path, monkeypatch):
+    data, counted, count = study(2500, 400), [], View.count_codes
+    panel, frame = stored(write(data, tmp_path / "panel.bed")), frame_of(data.take(slice(30)), 1)
+    monkeypatch.setattr(View, "count_codes", lambda view: counted.append(view.samples) or count(view))
+    read(panel, frame)
+    assert counted == [2048]
+    with pytest.raises(Refused, match="opposite alleles"):
+        read(panel, 2 - frame)
+    assert counted[-1] == 2500
 
 
 def test_an_earlier_versions_word_counts_and_its_guesses_do_not(panel, her):

@@ -26,6 +26,7 @@ from kinmul.coordinator.earlier import content_hash, plan_around
 from kinmul.coordinator.reports import plan_info
 from kinmul.coordinator.service import Service, not_found
 from kinmul.data.chunks import compress, digest
+from kinmul.data.cohorts.source import IF_MERGED
 from kinmul.data.species import Declaration
 from kinmul.errors import Refused, Unavailable
 from kinmul.integrity import bucket
@@ -399,7 +400,8 @@ def _refuse_missing(reference: str, cohort: CohortFacts) -> None:
         raise Refused(
             "bad-input",
             f"cohort {reference!r} has {cohort.missing:,} missing calls; impute or filter them, or "
-            "pass --missing pairwise to count over the markers called in both samples",
+            f"pass --missing pairwise to count over the markers called in both samples. {IF_MERGED}: upload "
+            "the files again with --absent merged",
         )
 
 

@@ -28,7 +28,7 @@ from kinmul.data.cohorts.absent_steps import (
 from kinmul.data.cohorts.alignment import Alignment, alignment_of, comparable_markers, could_be_same
 from kinmul.data.cohorts.name_lists import marker_names
 from kinmul.data.cohorts.reading import Reading
-from kinmul.data.cohorts.source import Source
+from kinmul.data.cohorts.source import WORD_FOR_EACH, Source
 from kinmul.data.cohorts.spellings import respelt
 from kinmul.data.cohorts.view import View
 from kinmul.data.labels import ABSENT, APPEND, Marker, naming, places, recorded_autosomes
@@ -89,8 +89,7 @@ def declare(source: SourceT, word: str | None) -> SourceT:
             f"--absent {word} needs to know the reference allele, and {source.name} does not name it; fill "
             "in its 0/0 calls and sites yourself, or give its VCF",
         )
-    # In one person's own file, ./. is a call that failed.
-    gaps = int(source.count_codes()[:, MISSING].sum()) if word == "merged" and _is_of_several(source) else 0
+    gaps = int(source.count_codes()[:, MISSING].sum()) if word == "merged" else 0
     if not gaps:
         return source.after(ABSENT, word, {})
     if isinstance(source, View):
@@ -115,7 +114,8 @@ def settle_calls(source: Source, reading: Reading) -> Source:
             "bad-input",
             f"{source.name} seems to have ./. in place of 0/0, as `bcftools merge` writes it when it joins "
             "files that list only variant sites, and its kinships would be wrong; if so, pass --absent "
-            'merged (in Python, absent="merged"), and if the calls really are unknown, --absent missing',
+            'merged (in Python, absent="merged"), and if the calls really are unknown, --absent missing. '
+            f"{WORD_FOR_EACH}",
         )
     return source
 
@@ -360,7 +360,7 @@ def _refuse_lost_variants(side: Source, other: Source, lost: int, kept: int) -> 
             f"--extract or --exclude drops {lost:,} variants of {side.name} that it keeps in {other.name}, "
             "so --absent ref would leave too many 0/0; give both the same IDs (`bcftools annotate -c ID`)",
         )
-    if _dropped(side.report) > sum(map(len, side.left_out.values())):
+    if _dropped(side) > sum(map(len, side.left_out.values())):
         raise Refused(
             "bad-input",
             f"markers were dropped when {side.name} was stored or filtered, and --absent ref would take them "
@@ -379,10 +379,17 @@ def _refuse_unknown_reference(side: Source, other: Source, found: Alignment) -> 
         )
 
 
-def _dropped(report: dict[str, int]) -> int:
-    """How many markers were left out, other than with their whole chromosome as no autosome."""
-    dropped = sum(count for what, count in report.items() if what.startswith("dropped"))
-    return dropped - report.get("dropped_not_autosomal", 0)
+def _dropped(side: Source) -> int:
+    """Counts the markers that were left out, and that `side.left_out` must have if it is to be filled.
+
+    A chromosome that has gone wholly is never filled. But those that this command's --chr has dropped count,
+    because `left_out` has their markers.
+    """
+    opened = max((at for at, step in enumerate(side.steps) if step.step == "stored"), default=0)
+    earlier = [step for step in side.steps[:opened] if step.step == "chr"]
+    by_earlier_chr = sum(step.counts.get("dropped_on_other_chromosomes", 0) for step in earlier)
+    dropped = sum(count for what, count in side.report.items() if what.startswith("dropped"))
+    return dropped - by_earlier_chr - side.report.get("dropped_not_autosomal", 0)
 
 
 def _cannot_gain_sites(cohort: Source, other: Source, absent: int, *, is_fixed: bool) -> Refused:

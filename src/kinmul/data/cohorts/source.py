@@ -154,12 +154,19 @@ class Source:
         return sum(counts.values()), where
 
 
+IF_MERGED = (
+    "But if `bcftools merge` has joined files that list only variant sites, the missing calls stand for 0/0, "
+    "and those remedies give wrong results"
+)
+WORD_FOR_EACH = "For two cohorts, give a word for each, in their order, as in --absent missing,merged"
+
+
 def refuse_missing(name: str, count: int, first: str) -> Refused:
     return Refused(
         "bad-input",
-        f"{name} has {count:,} missing calls, the first at {first}; impute them, drop their markers with "
-        "--geno 0, or pass --missing pairwise to count over the markers called in both samples (but if they "
-        "stand for 0/0, as after `bcftools merge` of files with only variant sites, pass --absent merged)",
+        f"{name} has {count:,} missing calls, the first at {first}; if those calls failed, impute them, drop "
+        "their markers with --geno 0, or pass --missing pairwise to count over the markers called in both "
+        f"samples. {IF_MERGED}: pass --absent merged instead. {WORD_FOR_EACH}",
     )
 
 
