@@ -76,7 +76,7 @@ Our first tolerance, 15% of a sample's calls, lost the six trios with 10% of fai
 versions, so the manual says not to rely on this test.
 
 The test of a frame's counted allele looked at the first 2,048 samples. Evenly spread samples would still depend on the order, so it counts all. That costs a pass over the other cohort, and the
-client allows the service time for it. It was not timed on a large panel.
+client allows the service time for it. That proved too slow, and [a first look](#an-independent-trial) now spares it.
 
 ## What earlier versions stored
 
@@ -92,3 +92,52 @@ No migration is needed, because results are reused by the hash of their genotype
 
 `verify` takes each file's word from the provenance, by what was filled, unless the user's words contradict that. This serves old and new results alike, and also a cohort whose batches had different words,
 which one option could not express. Where nobody had declared a word, it says so. An old result in which only some samples' `./.` were filled no longer verifies if the others had failed calls.
+
+## An independent trial
+
+A testing model that had not written the change ran about 110 commands on `kinmul up`. bcftools, plink2 and PLINK 1.9 wrote the files from the true genotypes of 100 people: two arrays, single genomes,
+joint files, and a shuffled merge of four trios, with indels, with `1` beside `chr1`, and by chromosome. It tried kinship, multiply, grm, qc, append, project and verify, on files, stored cohorts and filtered ones.
+Every kinship that was compared with the truth was right to five decimals if the words were true. The faults were [N2030](bugs/N2030-merged-is-ignored-for-one-person.md), [N2031](bugs/N2031-verify-refuses-the-commands-own-words.md),
+[N2032](bugs/N2032-a-stored-chromosome-is-not-filled.md), [N2033](bugs/N2033-a-frames-lookup-counts-the-whole-panel.md) and [N2034](bugs/N2034-refusals-of-missing-calls-hide-merged.md).
+
+**Swapped words are obeyed.** An array and one genome with their words in the wrong order were accepted, and a kinship was off by 0.76. The array listed two thirds of the genome's sites, so the test of a third did not fire.
+That is the contract's price, and the manual now warns of it.
+
+**`merged` now fills one person's file too.** The first contract exempted it. But a truthful user of a caller's file says `ref`, so the exemption could only overrule somebody who had cut one person out of a merge.
+
+**A merge can put one variant on two lines.** Eight pairings of files with multi-allelic sites had one wrong call. `bcftools merge` had written `A>G,AT` for one person and `A>AT` for another.
+`--drop-unusable` dropped the first line, and `merged` made the first person's `./.` on the second 0/0. If both lines are kept, they are refused or dropped as duplicates. A refusal would hit most large merges,
+since the dropped line's alleles are not kept. So the manual says to split before merging, which gave every call right for two files of 100 people.
+
+**The cost of counting all samples.** These are the seconds for four people against 100,000 stored samples at 20,000 markers, with four workers on a busy machine. Each is the range of six runs, alternating by threes.
+
+| client, coordinator | `.bed`, aligned | frame | frame, aligned |
+| --- | --- | --- | --- |
+| 5be2bace, counting all | 1.1 to 3.5 | 4.7 to 7.3 | 1.3 to 2.2 |
+| both counting all | 0.9 to 1.3 | 7.0 to 10.5 | 3.9 to 6.4 |
+| 5be2bace, with a first look | 1.0 to 2.9 | 1.2 to 2.1 | 1.2 to 1.5 |
+| both with a first look | 0.7 to 1.2 | 1.4 to 1.7 | 1.2 to 1.7 |
+
+The coordinator of 5be2bace was not timed. It counted 2,048 samples, as the first look does.
+
+| option | verdict |
+| --- | --- |
+| keep each cohort's counts in the coordinator | Not built. The first lookup after each restart or append would still count everything |
+| choose 2,048 samples by the hash of their IDs | Not built. They lie in as many chunks, so most of a panel would be read |
+| look at 16 runs of 128 samples, and count all unless those clearly agree with the frame | Chosen |
+
+So a refusal never depends on the order of the samples. A pass could, but only if the runs agreed with the frame overall and in both tails while the whole panel mirrored it.
+
+**The tests that the change removed,** read by the same model:
+
+| tests | verdict |
+| --- | --- |
+| those that a hidden kind of file is "refused or filled", or that a typed one passes unasked | Replaced by a stricter one. `test_paired_kinds.py` demands the question, the exact markers and every call |
+| those that `ref` is refused for a filtered file, or changes nothing in a typed one | Their mechanism is gone: a false `ref` is obeyed. The remedy, `--extract`, has a test |
+| respelt variants, PLINK 1's frames, merged families | Moved. The families are now shuffled too |
+| `ref` for a merge that was stored as `missing` | Replaced by the same refusal for `merged`, and by the test of overriding words |
+| that the refusal of a merge names a sample | Gone with the choice of samples. The refusal and the filled calls are still tested |
+| that `merged` leaves one person's gaps alone | Reversed by N2030. Its assertion now holds for `ref` |
+
+**Left as it is.** A plain job over HTTP or `client.submit` multiplies the stored calls as they are, and does not ask whether an earlier version filled them by a guess. Such a result is
+reused only for the same calls. Shared cohorts were not tried.

@@ -8,6 +8,6 @@ Status: fixed. Found by a reviewing model.
 
 **Fix.** [No statistic decides about sites now](../absent-sites-are-declared.md). The two tests that still use frequencies count all samples.
 
-**Cost.** A frame that does not name its counted allele costs a count of the whole other cohort.
+**Cost.** A frame that does not name its counted allele costs a count of the whole other cohort, unless a first look shows clear agreement ([N2033](N2033-a-frames-lookup-counts-the-whole-panel.md)).
 
 **Test.** `test_a_frames_counted_allele_is_judged_by_all_of_a_panel` in `tests/genotypes/test_absent_sites.py`, and `tests/genotypes/test_paired_kinds.py`.

@@ -27,6 +27,11 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1621 | [PC-Relate can distort the kinships of a few better typed people if a cohort's arrays share under 1,600 common markers](N1621-arrays-that-share-few-markers.md) | simulation |
 | N1625 | [Default PC-Relate can find components of noise in a minority that is both very diverse and inbred](N1625-a-diverse-and-inbred-minority.md) | a testing model |
 | N1626 | [Default PC-Relate can take a few admixed strangers for relatives](N1626-a-few-admixed-people-get-no-component.md) | a testing model |
+| N2030 | [`--absent merged` is ignored for one person who was cut out of a merged file](N2030-merged-is-ignored-for-one-person.md) | a testing model |
+| N2031 | [`verify` refuses the words of the command that made the result](N2031-verify-refuses-the-commands-own-words.md) | a testing model |
+| N2032 | [A `ref` cohort that was stored or filtered with `--chr` cannot be aligned](N2032-a-stored-chromosome-is-not-filled.md) | a testing model |
+| N2033 | [A frame's lookup counts the whole panel, once or twice](N2033-a-frames-lookup-counts-the-whole-panel.md) | a testing model |
+| N2034 | [The service's refusal of missing calls does not name `--absent merged`](N2034-refusals-of-missing-calls-hide-merged.md) | a testing model |
 | N1800 | [A merge of families passes for a whole file once its samples are sorted](N1800-sorted-samples-hide-a-merge.md) | a reviewing model |
 | N1801 | [A panel is judged by its first 2,048 samples](N1801-a-panel-is-judged-by-its-first-samples.md) | a reviewing model |
 | N1802 | [`cohorts append --align` does not say what it lost, nor a filter that it dropped a whole batch](N1802-an-append-hides-what-it-lost.md) | a testing model |
