@@ -2,11 +2,12 @@
 
 from types import SimpleNamespace
 
+import pytest
 from msgspec.structs import replace
 
 from kinmul.coordinator.results.late_reads import compute_again
-from kinmul.ledger.records.ownership import JobProgress
-from tests.ledger.desk import TILES
+from kinmul.ledger.records.ownership import Fenced, JobProgress
+from tests.ledger.desk import TILES, job_request
 
 PAIR, OTHERS = ("maker", "checker"), ("third", "fourth")
 
@@ -88,3 +89,43 @@ async def test_a_table_is_readable_during_its_repair_unless_the_store_has_lost_a
     await desk.archive()
     await ledger.tables.reopen_archived(job, [0])
     assert not await ledger.tables.is_readable(job)
+
+
+async def test_a_table_is_reused_during_its_repair_unless_the_store_has_lost_a_segment(desk, ledger):
+    job = await desk.done(cohort := await desk.cohort())
+    assert await late(desk, job, pool())
+    assert (await ledger.jobs.precedents("ann", None, ["c"])).stored
+    assert (await ledger.jobs.reuse(job_request(cohort), job)).table_id == job
+    await desk.archive()
+    await ledger.tables.reopen_archived(job, [0])
+    assert not (await ledger.jobs.precedents("ann", None, ["c"])).stored
+    assert await ledger.jobs.reuse(job_request(cohort), job) is None
+
+
+@pytest.mark.parametrize("claimed", [False, True], ids=["before it has begun", "while it runs"])
+async def test_a_repair_ends_when_the_old_holders_have_archived_all_that_it_was_to_compute(
+    desk, ledger, claimed
+):
+    job = await desk.done()
+    assert await late(desk, job, pool())
+    claims = await desk.claim() if claimed else []
+    [table] = await ledger.archive.backlog({})
+    await ledger.archive.archived([each for each in table.tiles if each.tile > 0])
+    assert (await ledger.jobs.get("ann", job)).repairing
+    await ledger.archive.archived(table.tiles)
+    for claim in claims:
+        with pytest.raises(Fenced):
+            await ledger.ownership.commit(job, claim.epoch, TILES, JobProgress(), finished=False)
+    ended = await ledger.jobs.get("ann", job)
+    assert (ended.state, ended.repairing, ended.error, ended.tiles_unarchived) == ("done", False, None, 0)
+    assert await desk.claim() == []
+
+
+async def test_a_failed_repair_is_forgotten_once_the_old_holders_have_archived_the_table(desk, ledger):
+    job = await desk.done()
+    assert await late(desk, job, pool())
+    [claim] = await desk.claim()
+    await ledger.ownership.fail(job, claim.epoch, "its cohort is damaged")
+    await desk.archive()
+    assert (await ledger.jobs.get("ann", job)).error is None
+    assert all(segment.good and segment.is_archived for segment in await ledger.tables.segments(job))

@@ -114,7 +114,9 @@ def follow(job: Job[StoredResult], *, archived: bool = False) -> None:
                     note += f"; slow because {info.slow_because}"
                 line.update(done, info.stripes, note)
 
-            job.wait(archived=archived, watch=show)
+            # Only `result` returns during a repair that a reader need not wait for.
+            wait = job.result if job.info.repairing else job.wait
+            wait(archived=archived, watch=show)
     except KeyboardInterrupt:
         remark(
             f"Detached; job {job.id} carries on. See `kinmul status {job.id}`, "

@@ -121,6 +121,7 @@ _OF_THESE_JOBS = "id = ANY (%(ids)s::text[])"
 
 # The scrub reads a pack as a whole, so only its first segment comes due.
 # A tile that was given up for lost is good again if a holder has come back with it before it was recomputed.
+# A repair that has nothing left to compute then ends, even if no worker could have finished it.
 # Rows are looked up one by one and changed by their addresses, so that no plan can read a table's others.
 _ARCHIVED = f"""
 SELECT FROM jobs WHERE {_OF_THESE_JOBS} ORDER BY id FOR NO KEY UPDATE;
@@ -147,7 +148,8 @@ UPDATE jobs SET no_room = NULL, (tiles_unarchived, unarchived_bytes) = (
     SELECT tiles_unarchived - (of_job -> id -> 0)::int, unarchived_bytes - (of_job -> id -> 1)::bigint
     FROM totals)
 WHERE id = ANY (ARRAY(SELECT DISTINCT id FROM stored));
-UPDATE jobs SET error = NULL WHERE {_OF_THESE_JOBS} AND CASE WHEN state = 'done' AND error IS NOT NULL
+UPDATE jobs SET error = NULL, computed = repairing, lease_until = NULL
+WHERE {_OF_THESE_JOBS} AND CASE WHEN state = 'done' AND {_MAY_BE_STUCK}
     THEN NOT EXISTS (SELECT FROM segments WHERE job_id = id AND NOT good OFFSET 0) END;
 {finish(_OF_THESE_JOBS)};
 SELECT {LEDGER_NAME} AS ledger

@@ -22,6 +22,7 @@ from kinmul.ledger.records.room import (
     Standing,
     store_too_small,
 )
+from kinmul.ledger.records.segments import lacks_archived
 from kinmul.planning.plan import Plan
 from kinmul.protocol.models import TIMELINE_PAGE, WITHDRAWN, State
 
@@ -170,10 +171,12 @@ _ACCEPTED = f"{_RECORDS} AND (j.id = %(id)s OR j.key = %(key)s)"
 _MINE = "id = %(id)s AND NOT deleted AND (%(user)s IS NULL OR user_name = %(user)s)"
 _UNFINISHED = "FROM jobs WHERE active AND user_name = %(user)s"
 _KEY_TAKEN = "EXISTS (SELECT FROM jobs WHERE user_name = %(user)s AND key = %(key)s)"
-_REUSABLE = """
+# A repair is no obstacle while the holders may still serve all that it computes.
+_REUSABLE = f"""
     FROM jobs j JOIN jobs t ON t.id = j.table_id
     WHERE j.user_name = %(user)s AND j.state = 'done' AND NOT j.deleted
-        AND NOT t.repairing AND t.error IS NULL AND NOT t.rounded_twice
+        AND CASE WHEN t.repairing THEN NOT {lacks_archived("t.id")} ELSE true END
+        AND t.error IS NULL AND NOT t.rounded_twice
         AND j.accepted_at > (SELECT coalesce(max(at), '-infinity') FROM accepted_losses)
 """
 

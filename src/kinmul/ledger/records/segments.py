@@ -102,6 +102,12 @@ def with_tiles(table: str) -> str:
         LIMIT cardinality(%(tiles)s::int[]))"""
 
 
+def lacks_archived(job_id: str) -> str:
+    """A condition: the store has lost a segment of this job's table, and no worker holds a new copy."""
+    return f"""EXISTS (SELECT FROM segments lost WHERE job_id = {job_id} AND NOT good AND NOT EXISTS (
+        SELECT FROM unarchived_segments WHERE job_id = lost.job_id AND tile = lost.tile OFFSET 0) OFFSET 0)"""
+
+
 def by_tile(segments: Sequence[StoredSegment], tiles: Collection[int]) -> dict[int, StoredSegment]:
     wanted = set(tiles)
     return {tile: each for each in segments for tile in wanted.intersection((each.tile, *each.following))}

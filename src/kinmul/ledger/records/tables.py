@@ -13,7 +13,15 @@ from kinmul.ledger.database import IN_INDEX_ORDER, Database, Row
 from kinmul.ledger.records.archive import UnarchivedTile
 from kinmul.ledger.records.ownership import LOCK_JOB
 from kinmul.ledger.records.scrubbing import DUE_TILES, SUSPECT, TAKEN
-from kinmul.ledger.records.segments import HAS_RECORDS, StoredSegment, by_tile, described, job_of, with_tiles
+from kinmul.ledger.records.segments import (
+    HAS_RECORDS,
+    StoredSegment,
+    by_tile,
+    described,
+    job_of,
+    lacks_archived,
+    with_tiles,
+)
 from kinmul.planning.plan import Plan
 from kinmul.protocol.segments import EMPTY_TILE_DIGEST, INDEX
 
@@ -220,8 +228,7 @@ class Tables:
 
     async def is_readable(self, table_id: str) -> bool:
         """Whether it has lost no archived segment. The others may yet come from their holders."""
-        sql = """SELECT 1 FROM segments s WHERE job_id = %(id)s AND NOT good AND NOT EXISTS (
-            SELECT FROM unarchived_segments WHERE job_id = s.job_id AND tile = s.tile OFFSET 0) LIMIT 1"""
+        sql = f"SELECT 1 WHERE {lacks_archived('%(id)s')}"
         return not await self._database.run(sql, {"id": job_of(table_id)}, confirm=False)
 
     async def is_repaired_from_damage(self, table_id: str) -> bool:
