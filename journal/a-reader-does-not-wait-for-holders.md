@@ -78,4 +78,38 @@ byte came from holders, none of 165 and none of 181 were. So no CPU was wasted.
 
 - A repair needs its inputs. If the store is away and no reachable worker has them in its cache, the reader waits for the holders.
 - If the new holders turn slow as well but still answer, the reader waits for them or for the archive.
-- While a table is being repaired, an equal submission does not reuse it, and the web page starts its picture afresh.
+- While a table is being repaired, the web page starts its picture afresh. `Job.wait` waits until the repair ends or the table is archived.
+- The first request for a result is an entry in the audit log, which must be witnessed. With five workers and two coordinators, the store just killed and two workers frozen,
+  `Job.result` took 7.6 to 7.8 s in three runs before the read began. The read then took 1.5 s. The table above times only the read.
+- "Late" grows with the gateway's last 32 reads from holders, and only new reads bring it down. So after a spell of slow holders, the next fault is reported later.
+  This was read in the code, and not measured.
+- If a repair fails, its error stays on the job until the old holders have archived the table. Until then `wait(archived=True)` raises it.
+
+## An independent test
+
+A testing model that wrote none of this played the following on real clusters, at a machine load of 50 to 60 on 32 cores. Every table that was read equalled numpy's.
+
+| trial | outcome |
+| --- | --- |
+| An equal submission, `kinmul fetch`, and a repair that cannot end while the holders are back | All three were held up: [N2050](bugs/N2050-a-needless-repair-holds-up-its-result.md), now fixed. It was found by reading. |
+| During a repair: a cancel, the job deleted, its cohorts deleted, its owner erased, its coordinator killed, a backup | Nothing was spoiled or left behind. |
+| A table with adopted tiles, and a code pinned to all five workers | Repaired without the two frozen holders. |
+| Pools of two and three workers, both holders frozen | The reader waits for the holders, since nobody could check a new copy. |
+| 24 readers of one table, two slow holders | One repair, and all had read within 4.8 s. |
+| Every holder slow, the store up | Four jobs were submitted and read in 0.7 to 1.1 s each, with no repair. |
+
+An archive that overtakes a repair was played only in the ledger and with the repair held. No blackbox storm was run.
+
+**Tests that a false alarm can fail.** Five tests read a table that has a single holder left, or whose workers have just restarted, and then demand an unchanged epoch:
+`test_the_other_holder_serves_what_one_cannot`, `test_any_one_machine_can_be_lost_without_computing_again`, `test_the_power_of_all_machines_is_cut`, and both in `test_racks.py`.
+They fail if that holder stalls for about 0.7 s. They were left as they are, since they are what would notice a gateway that reports too readily.
+
+**The tests that the change rewrote or removed.**
+
+| test | verdict |
+| --- | --- |
+| `test_a_reader_of_a_whole_table_yields_to_an_upload_too`, removed | Its mechanism is gone. A table that a reader is late for no longer yields to uploads, like one that a job waits for. |
+| `test_a_readers_tile_starts_at_once...` | The readers' own streams are gone. The new test is as strict about what remains: that tile goes first, and alone. |
+| `test_the_second_holder_is_asked...`, `test_paused_holders...`, `test_during_an_upload_slow_holders...` | As strict, without the readers' shorter timeouts. |
+| `test_a_reader_does_not_wait_for_paused_holders`, removed | The replacement is stricter, since the store stays down. But no test in that file freezes holders while the store is up. |
+| `test_readers_that_wait_for_lost_tiles...` | The same assertions. It now also shows that the readers start the repair. |
