@@ -104,7 +104,7 @@ def download_pairs(
         count = pairs._save(out, progress, lists)
     poor, review = pairs.poorly_called(), pairs.review()
     answer = {**job.info.model_dump(), "out": out, "pairs": count, "poorly_called": poor, "review": review}
-    told = f"Wrote {out}: {count:,} {pairs.describe()}"
+    told = f"Wrote {out}: {count:,} pairs{pairs.describe().removeprefix('Pairs')}"
     if unrelated:
         answer["unrelated"] = kept = len(lists[unrelated])
         told += f"\nWrote {unrelated}: {kept:,} of {pairs.shape[0]:,} samples, "

@@ -60,7 +60,7 @@ class Pairs(StoredResult):
     def describe(self) -> str:
         """Says how the pairs were computed, and whether they are only the new ones."""
         method = "by PC-Relate, checked" if pcs.has_model(self) else "exact and checked"
-        lines = [f"pairs over {self._markers_compared:,} markers, {method}."]
+        lines = [f"Pairs over {self._markers_compared:,} markers, {method}."]
         if pcs.has_model(self):
             for step in self.provenance["model"]["steps"][-1:]:  # a model uploaded by hand may have none
                 lines.append(
