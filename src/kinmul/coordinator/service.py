@@ -9,7 +9,7 @@ from fastapi import Depends, Path, Request
 
 from kinmul.config import Config
 from kinmul.coordinator.metrics import Metrics
-from kinmul.coordinator.offload import Offload
+from kinmul.coordinator.offload import PROCESSES, Offload
 from kinmul.coordinator.plans import RecentPlans
 from kinmul.coordinator.results.examiner import Examiner
 from kinmul.coordinator.results.gateways import Gateways
@@ -49,10 +49,14 @@ class Service:
     stored_counts: set[str] = field(default_factory=set)  # the keys of the marker counts that it has stored
     # By a user and a digest of markers that are all autosomal, the number of autosomes that was declared.
     autosomal_markers: dict[tuple[str, str], int | None] = field(default_factory=dict)
+    # By a lookup's two cohorts, the number of markers that it compares. The oldest are dropped.
+    compared_markers: dict[tuple[str, str], int] = field(default_factory=dict)
     plans: RecentPlans = field(default_factory=RecentPlans)
     warnings: list[str] = field(default_factory=list)
     # Few, because the threads share the interpreter with running jobs. A user has one at a time.
     threads: FairSlots = field(default_factory=lambda: FairSlots(2))
+    # For requests that hold a whole result in memory. Any more of them would only wait for `offload`.
+    whole_results: FairSlots = field(default_factory=lambda: FairSlots(PROCESSES))
 
     async def aside(self, work: Callable[P, T], *args: P.args, **kwargs: P.kwargs) -> T:
         """Does a bounded amount of CPU work in a thread. Work that grows with a request goes to `offload`."""

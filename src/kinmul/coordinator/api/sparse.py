@@ -6,8 +6,9 @@ A sparse answer has thousands of tiles of a few bytes each. Signed URLs for them
 import base64
 import gzip
 import io
-from collections.abc import Sequence
-from typing import Annotated
+from collections.abc import Awaitable, Callable, Sequence
+from contextlib import AsyncExitStack
+from typing import Annotated, TypeVar
 
 from fastapi import APIRouter, Query, Request, Response
 from fastapi.responses import StreamingResponse
@@ -23,6 +24,7 @@ from kinmul.coordinator.cohorts import labels
 from kinmul.coordinator.maintenance import examine
 from kinmul.coordinator.offload import INLINE_BYTES
 from kinmul.coordinator.service import Caller, Reference, Served, Service, not_found
+from kinmul.coordinator.user_limits import Turn
 from kinmul.data.id_blocks import BlockedIds
 from kinmul.errors import Corrupt, Refused, Unavailable
 from kinmul.gateway.reading import Wanted
@@ -34,6 +36,8 @@ SMALL_TILE_BYTES = 16 << 10  # for a larger tile, the URL and the request add un
 WAIT_S = 10.0  # for tiles whose holders do not answer
 MOST_PAIRS_BYTES = 16 * MIB  # as stored, which is about two million pairs
 MOST_TEXT_RECORD_BYTES = 64 * MIB  # expanded, for a file: 2.4 million pairs, which are sorted in memory
+
+T = TypeVar("T")
 
 router = APIRouter(prefix="/v1/jobs/{job_id}", tags=["tables"])
 
@@ -79,12 +83,18 @@ async def related_pairs(
     table = await find_table(service, user.name, job_id)
     if table.plan.reducer.kind not in PAIRS_OF:
         raise Refused("bad-input", f"job {job_id} has the reducer {table.plan.reducer.kind!r}, and no pairs")
-    tiles = await _read_all(service, user, job_id, table, request)
-    size, named = work_bytes(table, tiles), await _named_ids(service, user.name, table, tiles)
-    body = await service.offload.run(
-        user.name, size, listing.pairs_json, job_id, table, named, tiles, limit, sample
+    _require_listable(job_id, table)
+
+    async def work(numbered: dict[int, bytes]) -> bytes:
+        tiles = list(numbered.values())
+        size, named = work_bytes(table, tiles), await _named_ids(service, user.name, table, tiles)
+        return await service.offload.run(
+            user.name, size, listing.pairs_json, job_id, table, named, tiles, limit, sample
+        )
+
+    return Response(
+        await with_all_tiles(service, job_id, table, request, work), media_type="application/json"
     )
-    return Response(body, media_type="application/json")
 
 
 @router.get("/text", response_class=Response, responses={200: {"content": {"text/plain": {}}}})
@@ -94,11 +104,16 @@ async def text_file(job_id: Reference, user: Caller, service: Served, request: R
     reducer = table.plan.reducer
     if reducer.kind not in PAIRS_OF and (reducer.kind not in OF_RELATIONSHIPS or reducer.minimum is None):
         raise Refused("bad-input", f"job {job_id} has neither pairs nor a sparse relationship matrix")
-    tiles = await _read_all(service, user, job_id, table, request)
-    if sum(map(storage.expanded_bytes, tiles)) > MOST_TEXT_RECORD_BYTES:
-        raise listing.too_long(job_id)
-    size, named = work_bytes(table, tiles), await _named_ids(service, user.name, table, tiles)
-    body = await service.offload.run(user.name, size, listing.gzipped_text, job_id, table, named, tiles)
+    _require_listable(job_id, table)
+
+    async def work(numbered: dict[int, bytes]) -> bytes:
+        tiles = list(numbered.values())
+        if sum(map(storage.expanded_bytes, tiles)) > MOST_TEXT_RECORD_BYTES:
+            raise listing.too_long(job_id)
+        size, named = work_bytes(table, tiles), await _named_ids(service, user.name, table, tiles)
+        return await service.offload.run(user.name, size, listing.gzipped_text, job_id, table, named, tiles)
+
+    body = await with_all_tiles(service, job_id, table, request, work)
     zipped = "gzip" in request.headers.get("accept-encoding", "")
     source = io.BytesIO(body) if zipped else gzip.GzipFile(fileobj=io.BytesIO(body))
     parts = iter(lambda: source.read(MIB), b"")  # which Starlette draws on a thread
@@ -107,20 +122,43 @@ async def text_file(job_id: Reference, user: Caller, service: Served, request: R
     )
 
 
-async def _read_all(
-    service: Service, user: Caller, job_id: str, table: TableRecord, request: Request
-) -> list[bytes]:
-    """Every tile with records, of an answer that is small enough to pass through a coordinator."""
+def _require_listable(job_id: str, table: TableRecord) -> None:
+    """Refuses a result that is too large to pass through a coordinator."""
     if (size := table.size_bytes) > MOST_PAIRS_BYTES:
         raise Refused(
             "bad-input",
             f"the pairs of job {job_id} take {size:,} bytes, and the service lists at most "
             f"{MOST_PAIRS_BYTES:,}; download them with `kinmul fetch`, or ask for a higher minimum",
         )
-    return list((await read_tiles(service, job_id, table, request)).values())
 
 
-async def read_tiles(service: Service, job_id: str, table: TableRecord, request: Request) -> dict[int, bytes]:
+async def with_all_tiles(
+    service: Service,
+    job_id: str,
+    table: TableRecord,
+    request: Request,
+    work: Callable[[dict[int, bytes]], Awaitable[bytes]],
+) -> bytes:
+    """Reads a result's tiles, and returns what `work` makes of them.
+
+    Only a few large results are in memory at once, however many users ask. Other requests wait here before
+    anything is read for them, and meanwhile give up their turn at the large answers.
+    """
+    async with AsyncExitStack() as held:
+        if table.size_bytes > INLINE_BYTES or ids.lists_of(table):
+            await _out_of_turn(request, held.enter_async_context(service.whole_results.held(None)))
+        return await work(await _read_tiles(service, job_id, table, request))
+
+
+async def _out_of_turn(request: Request, waiting: Awaitable[T]) -> T:
+    """Awaits something. If the request has a turn at the large answers, it gives that up meanwhile."""
+    turn: Turn | None = request.state.turn
+    return await (turn.released_during(waiting) if turn else waiting)
+
+
+async def _read_tiles(
+    service: Service, job_id: str, table: TableRecord, request: Request
+) -> dict[int, bytes]:
     """Returns all tiles that are not empty, by their numbers and in that order."""
     segments, tiles = await service.ledger.tables.segments(table.table_id), dict[int, bytes]()
     found = await _read(service, [Wanted(each) for each in segments], request)
@@ -157,10 +195,9 @@ def work_bytes(table: TableRecord, tiles: list[bytes]) -> int:
 
 
 async def _read(service: Service, wanted: Sequence[Wanted], request: Request) -> list[bytes | None]:
-    """None for a part that is missing or rotten. A turn at the large answers is given up while it waits."""
-    turn, reading = request.state.turn, service.reader.read(wanted, WAIT_S)
+    """None for a part that is missing or rotten. Waiting for it holds up no other request of the user's."""
     try:
-        outcomes = await (turn.released_during(reading) if turn else reading)
+        outcomes = await _out_of_turn(request, service.reader.read(wanted, WAIT_S))
     except Corrupt as error:
         raise Refused("not-found", str(error)) from None
     for outcome in outcomes:

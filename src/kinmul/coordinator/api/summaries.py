@@ -8,7 +8,7 @@ from kinmul.client.job import open_held
 from kinmul.client.tiles.held import NotHeld
 from kinmul.config import MIB
 from kinmul.coordinator import ids
-from kinmul.coordinator.api.sparse import MOST_PAIRS_BYTES, read_tiles, work_bytes
+from kinmul.coordinator.api.sparse import MOST_PAIRS_BYTES, with_all_tiles, work_bytes
 from kinmul.coordinator.api.tables import find_table, labelled_side
 from kinmul.coordinator.results.manifests import without_tiles
 from kinmul.coordinator.service import Caller, Reference, Served
@@ -40,14 +40,18 @@ async def summary(job_id: Reference, user: Caller, service: Served, request: Req
         return await service.offload.run(user.name, size, _summary_json, job_id, table, side, blocks, tiles)
 
     is_complete, body = await summarise({}, None)  # for many results the manifest is enough
+
+    async def look_through(tiles: dict[int, bytes]) -> bytes:
+        if sum(map(storage.expanded_bytes, tiles.values())) > MOST_EXPANDED_BYTES:
+            return body
+        blocks = {}
+        for each in set(ids.lists_of(table).values()):
+            with_index = range(2 * id_blocks.block_count(each.samples))
+            blocks[each.digest] = await ids.load(service.ledger.id_blocks, each, with_index)
+        return (await summarise(blocks, tiles))[1]
+
     if not is_complete and _may_be_read(table):
-        tiles = await read_tiles(service, job_id, table, request)
-        if sum(map(storage.expanded_bytes, tiles.values())) <= MOST_EXPANDED_BYTES:
-            blocks = {}
-            for each in set(ids.lists_of(table).values()):
-                with_index = range(2 * id_blocks.block_count(each.samples))
-                blocks[each.digest] = await ids.load(service.ledger.id_blocks, each, with_index)
-            _, body = await summarise(blocks, tiles)
+        body = await with_all_tiles(service, job_id, table, request, look_through)
     return Response(body, media_type="application/json")
 
 
