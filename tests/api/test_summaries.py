@@ -7,6 +7,7 @@ import pytest
 
 import kinmul
 from benchmarks.biobank import Biobank
+from kinmul.client import facts
 from kinmul.coordinator.api.summaries import TOO_LARGE
 from tests.api.caller import Caller, genotypes
 from tests.client.support import MISSING, write_bed
@@ -70,9 +71,71 @@ def test_a_lookup_counts_the_markers_that_were_compared_and_not_its_panels(ann: 
     people, client = study(4200, 33_001), ann.cluster.connect(ann.token)
     few = replace(study(5, 9000, seed=1), markers=people.markers[:9000])
     panel = client.upload(write(people, tmp_path / "panel.bed"))
-    pairs = kinmul.kinship(
-        panel, write(few, tmp_path / "few.bed"), min=0.1, align=True, absent="missing", client=client
-    )
-    job, summary = client.job(pairs.outline.job), summary_of(ann, pairs)
-    assert job.info.markers == 33_001 and "by position" not in " ".join(summary["warnings"])
-    assert "over 9,000 markers" in summary["description"] and "over 9,000 markers" in job._facts()["kinship"]
+    sides = panel, write(few, tmp_path / "few.bed")
+    pairs = kinmul.kinship(*sides, min=0.1, align=True, absent="missing", client=client)
+    job, summary = client.job(pairs.outline.job).info, summary_of(ann, pairs)
+    assert pairs.outline.markers == 33_001 and "by position" not in " ".join(summary["warnings"])
+    assert "over 9,000 markers" in summary["description"]
+    assert "over 9,000 markers" in facts.of_job(job)["kinship"]
+
+    with ann.cluster.holding():
+        unfinished = ann.submit(job.b, job.a, missing="pairwise")
+        cancelled = ann.ask("POST", f"/jobs/{unfinished['id']}/cancel")
+    reused = ann.submit(job.b, job.a, reducer="kinship", minimum=0.1, missing="pairwise")
+    reports = [unfinished, cancelled, reused, *ann.ask("GET", "/jobs")]
+    assert unfinished["state"] != "done" and [each["markers"] for each in reports] == [9000] * 6
+
+
+def test_a_shared_result_has_its_summary_until_it_is_taken_back_and_the_read_is_logged(
+    ann: Caller, bob: Caller, tmp_path
+):
+    calls, client = genotypes(5, 40, 3000).astype(np.int8), ann.cluster.connect(ann.token)
+    calls[1] = calls[0]
+    york = client.upload(write_bed(tmp_path / "york.bed", calls))
+    pairs = kinmul.kinship(york, min=0.2, client=client)
+    job = pairs.outline.job
+    ann.ask("PUT", f"/shares/{job}/{bob.name}")
+    summary = bob.ask("GET", f"/jobs/{job}/summary")
+    assert summary == summary_of(ann, pairs) and "york0 = york1" in summary["warnings"][0]
+    assert (bob.name, "read") in {(e["actor"], e["action"]) for e in ann.ask("GET", f"/audit?subject={job}")}
+    bob.refused("not-found", "GET", f"/cohorts/{york.id}")
+    york.delete()
+    assert bob.ask("GET", f"/jobs/{job}/summary") == summary
+    ann.ask("DELETE", f"/shares/{job}")
+    bob.refused("not-found", "GET", f"/jobs/{job}/summary")
+
+
+def test_a_job_without_a_result_has_no_summary(ann: Caller):
+    cohort = ann.upload(genotypes(6))
+    with ann.cluster.holding():
+        path = f"/jobs/{ann.submit(cohort)['id']}"
+        assert "it has no table" in ann.refused("bad-input", "GET", f"{path}/summary")
+        ann.ask("POST", f"{path}/cancel")
+    assert "cancelled" in ann.refused("bad-input", "GET", f"{path}/summary")
+    ann.ask("DELETE", path)
+    ann.refused("not-found", "GET", f"{path}/summary")
+
+
+def test_a_whole_matrix_with_missing_calls_names_the_samples_that_share_no_marker(ann: Caller, tmp_path):
+    calls, client = genotypes(7, 600, 400).astype(np.int8), ann.cluster.connect(ann.token)
+    calls[3, :200] = calls[590, 200:] = MISSING
+    matrix = kinmul.grm(write_bed(tmp_path / "york.bed", calls), missing="pairwise", client=client)
+    said = " ".join(summary_of(ann, matrix)["warnings"])
+    assert "york3" in said and "york590" in said
+
+
+@pytest.mark.filterwarnings("error::UserWarning")
+def test_ordinary_results_are_saved_without_a_warning(ann: Caller, tmp_path):
+    client, calls = ann.cluster.connect(ann.token), genotypes(8, 60, 20_000).astype(np.int8)
+    york = client.upload(write_bed(tmp_path / "york.bed", calls))
+    (components := kinmul.pca(york, 2, client=client)).save(tmp_path / "components")
+    for name, result in {
+        "a.zarr": kinmul.multiply(york, client=client),
+        "a.tsv": kinmul.multiply(york, above=4000, client=client),
+        "a.kin0": kinmul.kinship(york, min=0.1, client=client),
+        "whole": kinmul.grm(york, client=client),
+        "sparse": kinmul.grm(york, sparse=0.1, client=client),
+        "projected": kinmul.project(york, components, client),
+    }.items():
+        result.save(tmp_path / name)
+        assert not summary_of(ann, result)["warnings"]

@@ -45,10 +45,8 @@ async def test_a_repair_says_what_it_waits_for(desk: Desk, ledger: Ledger):
     for tiles, reason in ([], "a worker on another machine"), (TILES, None):
         progress = JobProgress(waiting_for=reason)
         await ledger.ownership.commit(job_id, claim.epoch, tiles, progress, finished=bool(tiles))
-        assert (
-            reports.report(Mock(config=desk.server.config), await ledger.jobs.get("ann", job_id)).waiting_for
-            == reason
-        )
+        job = await reports.report(Mock(config=desk.server.config), await ledger.jobs.get("ann", job_id))
+        assert job.waiting_for == reason
 
 
 async def test_a_repair_prefers_a_cohort_that_the_scrub_has_not_found_damaged(desk: Desk, ledger: Ledger):

@@ -84,7 +84,7 @@ def status(
     if json:
         print_json(job.info)
     else:
-        print_facts(job._facts())
+        print_facts(facts.of_job(job.info))
 
 
 def jobs(

@@ -104,8 +104,7 @@ def cohorts_of(job: models.JobInfo) -> str:
     return first if job.a == job.b or job.reducer in _WITH_A_MODEL else f"{first} x {job.b_name or job.b}"
 
 
-def of_job(job: models.JobInfo, markers: int | None = None) -> dict[str, str]:
-    """`markers` are those that were compared, if they are known. A lookup's panel may have more."""
+def of_job(job: models.JobInfo) -> dict[str, str]:
     state = f"{job.state}{', being repaired' * job.repairing}{', reused' * job.reused}"
     facts = {
         "job": job.id,
@@ -116,7 +115,7 @@ def of_job(job: models.JobInfo, markers: int | None = None) -> dict[str, str]:
         "time left": job.seconds_left and f"about {duration(job.seconds_left)}",
         "slow because": job.slow_because,
         "error": job.error,
-        job.reducer: f"{extent(job.shape)} samples over {markers or job.markers:,} markers",
+        job.reducer: f"{extent(job.shape)} samples over {job.markers:,} markers",
         "lists": job.new_from and new_pairs(job.new_from, job.shape, within=job.a == job.b),
         **of_plan(job.plan),
         "stripes": f"{job.stripes_done:,} of {job.stripes:,}",

@@ -19,7 +19,7 @@ from kinmul.client.results.pairs import Pairs
 from kinmul.client.results.sparse import SparseTable
 from kinmul.client.results.table import Table
 from kinmul.client.tiles.held import HeldTiles
-from kinmul.client.tiles.manifests import fetch_labelled, fetch_outline
+from kinmul.client.tiles.manifests import fetch_outline
 from kinmul.client.tiles.stored import StoredResult, keep_ids
 from kinmul.client.transport.service import ServiceConnection, path_of
 from kinmul.data.id_blocks import BlockedIds
@@ -87,16 +87,7 @@ class Job(Generic[ResultT]):
         with suppress(KinmulError):  # showing a job must not hang or fail: the latest answer is then shown
             self._ask(timeout_s=2 * LAST_LOOK_S)
         bar = f'<progress value="{self.info.stripes_done}" max="{self.info.stripes}"></progress>'
-        return bar + facts.html(self._facts(2 * LAST_LOOK_S))
-
-    def _facts(self, timeout_s: float = math.inf) -> dict[str, str]:
-        """What `kinmul status` shows. Only the result of a lookup says how many markers it compared."""
-        info, markers = self.info, None
-        if info.state == "done" and info.a != info.b:
-            with suppress(KinmulError):
-                provenance = fetch_labelled(self._service, self.id, timeout_s).provenance
-                markers = cast(int | None, provenance.get("markers_compared"))
-        return facts.of_job(info, markers)
+        return bar + facts.html(facts.of_job(self.info))
 
     @property
     def id(self) -> str:

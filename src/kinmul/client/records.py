@@ -47,7 +47,7 @@ class JobReport(TypedDict):
     title: str  # such as "Kinship of york"
     shared_with: list[str]  # users and groups
     shape: list[int]  # samples of A, and of B
-    markers: int
+    markers: int  # that are compared. A lookup's panel may have more
     reducer: Kind
     new_from: NotRequired[list[int]]  # the first new row and column, if it has only the pairs with one
     plan: PlanReport

@@ -3,14 +3,18 @@
 from kinmul.analyses.steps.interface import Analysis
 from kinmul.arithmetic.thin.code import MOST_SPARES
 from kinmul.client import facts
+from kinmul.coordinator.cohorts.labels import json_bytes
+from kinmul.coordinator.results.manifests import notes_of
+from kinmul.coordinator.results.provenance import markers_compared
 from kinmul.coordinator.service import Service
 from kinmul.errors import Unavailable
 from kinmul.ledger.records.jobs import JobRecord
 from kinmul.ledger.records.limits import backlog_limit
 from kinmul.ledger.records.ownership import JobProgress
-from kinmul.planning.plan import Plan
+from kinmul.planning.plan import Plan, is_lookup
 from kinmul.protocol import models
 
+REMEMBERED_LOOKUPS = 10_000  # the web page asks for its list of jobs every second
 _KEPT_FOR_ANOTHER = (
     "room in the store: what is free is kept for an earlier, larger job, until tables expire or are deleted"
 )
@@ -35,14 +39,38 @@ def plan_info(plan: Plan, bearable_losses: int | None) -> models.PlanInfo:
     )
 
 
-def report(service: Service, job: JobRecord) -> models.JobInfo:
-    return reports(service, [job])[0]
+async def report(service: Service, job: JobRecord) -> models.JobInfo:
+    return (await reports(service, [job]))[0]
 
 
-def reports(service: Service, jobs: list[JobRecord]) -> list[models.JobInfo]:
+async def reports(service: Service, jobs: list[JobRecord]) -> list[models.JobInfo]:
     live = _live_workers(service) if any(job.state == "queued" or job.lapsed for job in jobs) else None
     alone = live is not None and service.runner.lacks_second_machine
-    return [_report(job, live, alone, backlog_limit(service.config, live or 0)) for job in jobs]
+    most_bytes = backlog_limit(service.config, live or 0)
+    return [_report(job, live, alone, most_bytes, await _markers_compared(service, job)) for job in jobs]
+
+
+async def _markers_compared(service: Service, job: JobRecord) -> int:
+    """Returns the number of markers that a job compares.
+
+    A lookup is planned over all of its panel's markers, and its few samples have missing calls at those that
+    are left out. Only the steps in the few samples' labels say how many are compared.
+    """
+    facts = (job.plan.b, job.plan.a) if job.transposed else (job.plan.a, job.plan.b)
+    (few, few_id), (panel, panel_id) = sorted(
+        zip(facts, (job.a, job.b), strict=True), key=lambda side: side[0].samples
+    )
+    if few.missing < few.samples or not is_lookup(few.samples, panel.samples, panel.markers):
+        return job.plan.markers
+    known = service.compared_markers
+    if (few_id, panel_id) not in known:
+        packed, notes = await service.ledger.cohorts.sample_labels(few_id), models.Labels()
+        if packed:
+            notes = await service.offload.run(job.user, json_bytes(packed), notes_of, packed)
+        if len(known) >= REMEMBERED_LOOKUPS:
+            del known[next(iter(known))]
+        known[few_id, panel_id] = markers_compared(few, notes, panel) or job.plan.markers
+    return known[few_id, panel_id]
 
 
 def _live_workers(service: Service) -> int | None:
@@ -52,7 +80,7 @@ def _live_workers(service: Service) -> int | None:
         return None
 
 
-def _report(job: JobRecord, live: int | None, alone: bool, most_bytes: int) -> models.JobInfo:
+def _report(job: JobRecord, live: int | None, alone: bool, most_bytes: int, markers: int) -> models.JobInfo:
     plan, progress = job.plan, job.progress or JobProgress()
     rows, columns = (plan.b, plan.a) if job.transposed else (plan.a, plan.b)
     waiting_for = _waiting_for(job, live, alone, most_bytes)
@@ -69,7 +97,7 @@ def _report(job: JobRecord, live: int | None, alone: bool, most_bytes: int) -> m
         title=facts.title(plan.reducer.kind, names, only_new=any(plan.reducer.newcomers)),
         shared_with=job.shared_with,
         shape=(rows.samples, columns.samples),
-        markers=plan.markers,
+        markers=markers,
         reducer=plan.reducer.kind,
         new_from=plan.reducer.newcomers if any(plan.reducer.newcomers) else None,
         plan=plan_info(plan, job.bearable_losses),

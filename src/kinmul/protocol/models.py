@@ -526,7 +526,7 @@ class JobInfo(ResponseBody):
     title: str = ""  # such as "Kinship of york"
     shared_with: list[str] = []  # users and groups; only the job's user is told
     shape: Shape
-    markers: int
+    markers: int  # that are compared. A lookup's panel may have more
     reducer: Kind
     # If it has only the pairs with a new sample: the first new row, and the first new column.
     new_from: Shape | None = Field(default=None, exclude_if=lambda first: first is None)

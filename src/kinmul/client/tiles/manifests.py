@@ -30,8 +30,8 @@ def fetch_outline(
     return _fetch(service, job_id, timeout_s, omit_tiles=True, omit_many_ids=True)
 
 
-def fetch_labelled(service: ServiceConnection, job_id: str, timeout_s: float = math.inf) -> models.Manifest:
-    return _fetch(service, job_id, timeout_s, omit_tiles=True)
+def fetch_labelled(service: ServiceConnection, job_id: str) -> models.Manifest:
+    return _fetch(service, job_id, omit_tiles=True)
 
 
 def fetch_whole(service: ServiceConnection, job_id: str) -> models.Manifest:

@@ -63,7 +63,7 @@ async def submit(
     async with service.turns.of(user.name):
         if attempt and withdraw:
             await service.ledger.jobs.withdraw(user.name, attempt)
-        job = report(service, await _submit(service, user.name, asked, attempt))
+        job = await report(service, await _submit(service, user.name, asked, attempt))
     prepare_for_manifest(service, job.tiles.total)
     return job
 
@@ -94,7 +94,7 @@ async def list_jobs(
     `search` is the ID of a job or a cohort, a key, a user, or words that are all in the names of the job's
     cohorts. It looks at the newest 50,000 jobs before `before`.
     """
-    return reports(service, await service.ledger.jobs.newest(whose, state, before, limit, search))
+    return await reports(service, await service.ledger.jobs.newest(whose, state, before, limit, search))
 
 
 @router.get("/shared-jobs")
@@ -102,13 +102,13 @@ async def list_shared_jobs(
     user: Caller, service: Served, before: models.Name | None = None, limit: Limit = 100
 ) -> list[models.JobInfo]:
     """Lists the jobs that are shared with you or your groups, newest first."""
-    return reports(service, await service.ledger.jobs.shared_with(user.name, before, limit))
+    return await reports(service, await service.ledger.jobs.shared_with(user.name, before, limit))
 
 
 @router.get("/queue")
 async def list_queue(whose: Whose, service: Served, limit: Limit = 100) -> list[models.JobInfo]:
     """Lists the running jobs, and then the queued ones in the order in which they will start."""
-    return reports(service, await service.ledger.jobs.queue(whose, limit))
+    return await reports(service, await service.ledger.jobs.queue(whose, limit))
 
 
 @router.get("/jobs/{job_id}", response_model=Outcome)
@@ -131,7 +131,7 @@ async def get_job(
         more = await first_reading(service, whose, job, request.url.hostname)
     elif result and job.repairing and await service.ledger.tables.is_readable(job.table_id):
         more = b'"readable":true,'
-    body = b"{" + more + report(service, job).model_dump_json().encode()[1:]
+    body = b"{" + more + (await report(service, job)).model_dump_json().encode()[1:]
     return Response(body, media_type="application/json")
 
 
@@ -187,7 +187,7 @@ async def cancel_job(job_id: Reference, whose: Whose, service: Served) -> models
     """Cancels a job. One that has already ended stays as it is."""
     if job := await service.ledger.jobs.cancel(whose, job_id):
         log.info("asked to cancel; it is %s", job.state, extra={"job": job.id})
-        return report(service, job)
+        return await report(service, job)
     raise not_found("job", job_id)
 
 

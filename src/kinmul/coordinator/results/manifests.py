@@ -34,6 +34,11 @@ class _Labels(msgspec.Struct):
         )
 
 
+def notes_of(packed_labels: bytes) -> models.Labels:
+    """Returns how a cohort was prepared, without its sample IDs."""
+    return msgspec.json.decode(zlib.decompress(packed_labels), type=_Labels).notes
+
+
 def has_few_ids(table: TableRecord) -> bool:
     sides = filter(None, {table.row_labels, table.column_labels})
     return all(len(zlib.decompressobj().decompress(each, FEW_IDS_BYTES)) < FEW_IDS_BYTES for each in sides)

@@ -184,6 +184,12 @@ def _of_clients(clients: Sequence[str | None], build: str) -> str:
     return f"The inputs were prepared by {' and by '.join(named)}."
 
 
+def markers_compared(few: CohortFacts, labels: models.Labels, panel: CohortFacts) -> int | None:
+    """Returns how many markers are compared, if `few` were spread over this panel. `labels` are theirs."""
+    aligned = _as_aligned(_Input.of("", None, few, labels), _Input.of("", None, panel, models.Labels()))
+    return aligned[2] if aligned else None
+
+
 def _as_aligned(few: _Input, panel: _Input) -> tuple[_Input, _Input, int] | None:
     """If `few` were spread over this panel, gives the panel back its steps. Adds the markers compared.
 

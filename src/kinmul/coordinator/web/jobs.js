@@ -54,11 +54,10 @@ function actions(job, me) {
   );
 }
 
-// `compared` is the result's number of markers, once it is known. A lookup may compare fewer than its panel has.
-export function jobDetails(job, me, compared) {
+export function jobDetails(job, me) {
   const facts = {
     Samples: size(job),
-    Markers: count(compared ?? job.markers),
+    Markers: count(job.markers),
     User: job.user !== me.name && job.user,
     Accepted: when(job.accepted_at),
     Progress: !job.ended_at && standing(job),

@@ -7,7 +7,7 @@ import { byId, html, note, show, when } from "./dom.js";
 import { jobDetails, jobList } from "./jobs.js";
 import { auditList, cohortList } from "./lists.js";
 import { poolMap } from "./pool.js";
-import { markersCompared, showResult } from "./result.js";
+import { showResult } from "./result.js";
 import { submitDialog } from "./submit.js";
 import { timeline } from "./timeline.js";
 
@@ -68,7 +68,7 @@ async function jobsView(me, wanted) {
     show("shared", jobList(shared, id, me, ""));
     byId("shared").parentNode.hidden = !shared.length;
     byId("older-jobs").hidden = (recent.length < limit && given.length < rows.jobs) || limit === MOST_ROWS;
-    show("job", job ? jobDetails(job, me, markersCompared(job)) : note(id ? `You have no job ${id}.` : "Start a new job to see it here."));
+    show("job", job ? jobDetails(job, me) : note(id ? `You have no job ${id}.` : "Start a new job to see it here."));
     show("timeline", spans.length ? timeline(job, spans) : []);
     showResult(job);
     reading = job?.state === "done" ? id : undefined;

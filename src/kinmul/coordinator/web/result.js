@@ -14,9 +14,6 @@ const FETCHED = { table: ".zarr", above: ".tsv", kinship: ".kin0", "pc-relate": 
 
 let shown; // the job and state that the section is about
 let reading = new AbortController();
-let latest; // the manifest that was read last
-
-export const markersCompared = (job) => (latest?.job === job.id ? latest.provenance.markers_compared : undefined);
 
 function stemOf(job) {
   const plain = (name) => name.replace(/\.(bed|pgen|vcf|bcf|npy|zarr|vcz)\b.*/, "").replace(/[^\p{L}\p{N}_-]+/gu, "_");
@@ -90,7 +87,6 @@ function pictureOf(job, manifest, signal) {
 async function partsOf(job, signal) {
   try {
     const manifest = await checkedManifest(job.id);
-    if (!signal.aborted) latest = manifest;
     const methods = html("p", { class: "note", id: "methods" }, manifest.provenance.methods);
     const folded = html("details", {}, html("summary", {}, "For a methods section"), methods);
     return [summaryOf(job, signal), pictureOf(job, manifest, signal), downloads(job, manifest), folded];

@@ -608,6 +608,12 @@ class Cohorts:
         sql = "SELECT id FROM cohorts WHERE id = ANY (%(ids)s) AND label_digests ->> 'markers' IS NOT NULL"
         return {row["id"] for row in await self._database.run(sql, {"ids": list(cohort_ids)}, confirm=False)}
 
+    async def sample_labels(self, cohort_id: str) -> bytes | None:
+        """Returns the packed sample labels of a job's input, if they are still kept. It checks no access."""
+        sql = "SELECT sample_labels FROM cohorts WHERE id = %(id)s"
+        rows = await self._database.run(sql, {"id": cohort_id}, confirm=False)
+        return rows[0]["sample_labels"] if rows else None
+
     async def visible(self, user: str) -> list[CohortRecord]:
         """Newest first. If there are too many, others' cohorts are left out before the user's own."""
         abridged = _RECORD.replace("facts", "coalesce(abridged_facts, facts) AS facts", 1)
