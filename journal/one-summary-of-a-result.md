@@ -45,8 +45,8 @@ These are three requests each, on a shared machine with a load of 35 on 32 cores
 | 5.1 million such pairs, beyond it | 0.8 MB | 0.04, 0.02, 0.02 | 7, 3, 4 |
 | a lookup in a panel of a million, with all its IDs | 76 B | 0.30, 0.23, 0.21 | 13, 30, 12 |
 
-The stored size alone is no bound, as the third row shows: those tiles expand 200-fold. Memory was not measured. The bound is for each user,
-as the other queues' are, and not for all users together. Nothing is cached.
+The stored size alone is no bound, as the third row shows: those tiles expand 200-fold. Nothing is cached. At first the bound was only
+for each user. [The bound for all users](#an-independent-test) came later.
 
 ## What was given up
 
@@ -59,10 +59,56 @@ as the other queues' are, and not for all users together. Nothing is cached.
 ## The markers of a lookup
 
 A lookup's plan has all of its panel's markers, and only the cohort's recorded steps say how many were compared. A column in `jobs` would need a
-migration, and would be empty for stored jobs. So `kinmul status` and the page take the number from the provenance once the job is done. Until
-then, and in a report's `markers`, it is the panel's.
+migration, and would be empty for stored jobs. At first `kinmul status` and the page each took the number from the provenance
+once the job was done. That left the panel's number in the JSON, and in every unfinished job.
+
+Now the coordinator reads those steps when it makes a report. A subquery in the statement for jobs would have cost every job something, so it is a
+query of its own. It is made only for a job with a lookup's shape whose few samples have at least one missing call each on average, as they
+must if a marker was left out. The answer is remembered, so a lookup costs one more query by primary key at each coordinator. Its time was not measured.
+If a failed or cancelled lookup's labels have been collected, its report gives the panel's number again.
 
 ## Columns paired by position
 
 The manifest says if only one cohort has marker labels, so whoever fetches the result is warned too. The process that submitted the job is not warned twice.
 For a result of two cohorts that takes one more query by primary key, whose cost was not measured.
+
+## An independent test
+
+A testing model that wrote none of the above tried it in Chromium and over HTTP.
+
+**Memory.** Twenty users each asked twice, all at once, for the summary of a whole matrix with missing calls, which takes 11 MB as stored.
+These are single runs on a shared machine with a load of about 50.
+
+| | the coordinator before, MiB | at its peak, MiB | seconds for all 40 |
+| --- | --- | --- | --- |
+| a limit for each user only | 141 | 882 | 4.5 |
+| three results at once, and one for each user | 161 | 277 | 5.2 |
+
+Three is the number of offload processes, so a fourth result would only wait in memory. The price is that reading no longer overlaps that wait.
+`/pairs` and `/text` had the same fault and share the bound ([N2000](bugs/N2000-whole-results-fill-a-coordinators-memory.md)). A result of up to 128 KiB
+passes without waiting, unless its IDs lie in blocks. The labels that each request loads with the table's record are still limited only for each user, as they are for `/manifest`.
+
+**What else was tried.**
+
+| what | outcome |
+| --- | --- |
+| A result that is shared without its cohort | The reader gets the owner's summary, which names only samples that the result names. The cohort stays hidden, the read is in the audit log, and taking the share back ends it. |
+| Unfinished, cancelled and deleted jobs | Each is refused with its reason. A job that is being repaired already had a test. A failed job was not tried. |
+| The store frozen | A table's summary still came in 0.05 s. One that needs tiles gave 503 after 60 s, and worked once the store was back. |
+| A whole matrix in which two samples share no marker | The service names both, as Python does. |
+| Two cohorts renamed while Delete asks | Nothing is deleted. |
+| Markup in IDs and in a cohort's name | It stays text. Control characters were not tried. |
+| `save` with warnings as errors | Seven kinds of result of a cohort with complete calls give no warning. A list with twins or duplicates now does, after its files are written. |
+| `--approx` on the page | It warns, and that now has a test. |
+| The description of pairs | It began in the middle of the command's sentence, as "pairs over 8,000 markers". It is now a sentence of its own. |
+
+**The tests that were changed.**
+
+| before | now | verdict |
+| --- | --- | --- |
+| `#poorly-called` names the first and the last poor sample | the same pattern in `#summary` | As strict. |
+| `#only-new` says "were not computed" | `#summary` has the whole clause, with its numbers | Stricter. |
+| A repaired sparse matrix shows `#review` | it shows `#entries`, which also needs the tiles, and the summary | Stricter. |
+| `#review` equals Python's review or warning, for five kinds | all descriptions and warnings equal Python's, for every result, and each expected warning is still required | Stricter in what is compared. Both sides now run the same code, so it is no longer a second implementation of the rules. |
+
+When reports became asynchronous, `test_reasons.py` and `test_repair.py` kept their assertions. The lookup's test required the panel's number in the report, and now requires the number compared.

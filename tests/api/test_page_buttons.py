@@ -89,6 +89,17 @@ def test_a_version_that_came_after_the_question_is_not_deleted(page: Page, ann: 
     assert not stored(ann)
 
 
+def test_a_cohort_that_took_the_name_after_the_question_is_not_deleted(page: Page, ann: Caller):
+    first, second = ann.upload(genotypes(11), name="panel"), ann.upload(genotypes(12), name="other")
+    open_cohorts(page, ann, "other", "panel")
+    press(page, "Delete", row("panel"))
+    for cohort, name in (first, "kept"), (second, "panel"):
+        ann.ask("PATCH", f"/cohorts/{cohort}", name=name)
+    press(page, "Delete", "#ask")
+    expect(page.locator("#ask-error")).to_contain_text("have changed meanwhile, so nothing was deleted")
+    assert stored(ann) == {first, second}
+
+
 def test_the_buttons_of_a_job_that_was_watched_to_its_end(
     page: Page, cluster: Cluster, ann: Caller, bob: Caller
 ):
