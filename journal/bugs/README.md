@@ -631,6 +631,8 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1821 | [The web page's Delete also removes a version that was appended after the question](N1821-the-page-deletes-a-version-that-it-never-showed.md) | a reviewing model |
 | N1822 | [The web page lacks warnings that the command gives, and some of its labels mislead](N1822-the-page-says-less-than-the-command.md) | a testing model |
 | N1823 | [The web page hides some pairs, offers other files than `fetch`, and drops the focus](N1823-small-faults-of-the-page.md) | a testing model |
+| N2000 | [Requests that read a whole result can fill a coordinator's memory](N2000-whole-results-fill-a-coordinators-memory.md) | a testing model |
+| N2001 | [A lookup's report gives its panel's number of markers](N2001-a-lookups-report-gives-its-panels-markers.md) | a testing model |
 | N1920 | [A PCA splits one population whose panels share no marker](N1920-pca-splits-panels-that-share-no-marker.md) | a testing model |
 | N1921 | [A matrix has undefined entries, and nothing says so](N1921-undefined-entries-without-a-note.md) | a testing model |
 | N1922 | [VanRaden's matrix inflates the entries of a smaller chip, without a note](N1922-vanraden-inflates-a-smaller-chip.md) | a testing model |
