@@ -12,7 +12,9 @@ from kinmul.coordinator.results.preparation import clients, describe
 from kinmul.data import history
 from kinmul.data.cohorts import selection
 from kinmul.data.cohorts.reading import BY_CALLS
+from kinmul.data.cohorts.sources import open_source
 from kinmul.data.labels import APPEND, MOST_NOTES, Step
+from tests.genotypes.writers import study, write
 
 READ = Step("read", "first.bed", 100, 500, {})
 CLIENT = Step("client", "0.3.0+a", 100, 500, {})
@@ -49,6 +51,15 @@ def test_every_step_that_kinmul_records_has_a_sentence_or_is_known_to_change_not
     names = set(recorded_names())
     assert {"read", "mind", "align", "unrelated", "pooled"} <= names
     assert names - preparation.SENTENCES.keys() - preparation.WITHOUT_EFFECT == set()
+
+
+def test_an_option_that_changes_how_a_file_is_read_is_told(tmp_path):
+    data = study(9, 51)
+    folder, other = (write(data, tmp_path / name) for name in ("a.vcz", "a.bed"))
+    assert "(--allow-absent-chunks)" in describe(open_source(folder, allow_absent_chunks=True).steps)
+    assert "chunk" not in describe(open_source(folder).steps)
+    assert "chunk" not in describe(open_source(other, allow_absent_chunks=True).steps)
+    assert "(--minus-one genotype)" in describe(open_source([[-1, 0, 1]], minus_one="genotype").steps)
 
 
 def grown(steps, thresholds, build="0.3.0+a"):

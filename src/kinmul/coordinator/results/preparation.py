@@ -43,7 +43,14 @@ SENTENCES: dict[str, tuple[str, str]] = {
     SPREAD: ("The samples were given missing calls at a panel's other markers", ""),
     DECLARED: ("The species was declared to have {value} autosomes", ""),
     "haploid": ("The species was declared to be haploid", ""),
-    "minus-one": ("Genotypes coded -1, 0 and 1 were read as 0, 1 and 2 copies of an allele", ""),
+    "minus-one": (
+        "Genotypes coded -1, 0 and 1 were read as 0, 1 and 2 copies of an allele",
+        "--minus-one genotype",
+    ),
+    "allow-absent-chunks": (
+        "Any chunk that the VCF Zarr folder lacked was read as its fill value, which is usually 0/0",
+        "--allow-absent-chunks",
+    ),
     history.UNRECORDED: ("Further steps followed that the record had no room for, and left {size}", ""),
     # These made PC-Relate's model of ancestry.
     "train": ("{samples} samples were given for training", "--train"),

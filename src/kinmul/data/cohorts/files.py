@@ -79,6 +79,10 @@ def open_panel(path: Path, reading: Reading) -> Panel:
     return isolated.read("vcz", path, hard_calls=hard_calls, allow_absent_chunks=reading.allow_absent_chunks)
 
 
+def is_zarr(path: Path) -> bool:
+    return _reader(path) == "vcz"
+
+
 def can_be_reread(path: Path, reading: Reading) -> bool:
     """Whether the slabs of its panel have a `place`."""
     return path.suffix == ".bed" or (

@@ -14,7 +14,7 @@ from kinmul.data import species
 from kinmul.data.cohorts import duplicates
 from kinmul.data.cohorts.chromosomes import Choice
 from kinmul.data.cohorts.file_counts import FileCounts
-from kinmul.data.cohorts.files import can_be_reread, open_panel
+from kinmul.data.cohorts.files import can_be_reread, is_zarr, open_panel
 from kinmul.data.cohorts.gvcf_blocks import Survey
 from kinmul.data.cohorts.name_lists import find_samples, listed_in, marker_names, refuse_table
 from kinmul.data.cohorts.reading import LISTS, Reading
@@ -81,6 +81,8 @@ def read_panels(
     markers = selection.seen - counts.get("dropped_negative_position", 0)
     read = Step("read", short_name(paths), everybody, markers, counts)
     steps = [read, *(Step(each, None, everybody, markers, {}) for each in survey.findings())]
+    if reading.allow_absent_chunks and any(map(is_zarr, paths)):
+        steps.append(Step("allow-absent-chunks", None, everybody, markers, {}))
     if declared:
         steps += declared.steps(read.samples, markers)
     steps += selection.steps(read.samples, read.markers)
