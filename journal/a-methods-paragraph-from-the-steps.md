@@ -49,5 +49,30 @@ job. So a reused result describes its own request, and results of earlier versio
 ## What it leaves
 
 - A list is named by its option and its counts, so the reader needs the list itself.
-- `--allow-absent-chunks` is not recorded.
+- A projection's paragraph does not say how the loadings were made. That is in the paragraph of their PCA.
+- `--all-chromosomes` has no sentence. It shows only in that no sentence leaves out X, Y and MT.
 - After a record that an earlier version had cut at 500 steps, new batches are numbered on from those that it kept.
+
+## An independent test
+
+A testing model that wrote none of this read about 25 paragraphs from a replicated cluster, and compared their counts with its inputs. They covered two aligned cohorts in both
+orders, a large stored panel beside a few samples, `--new`, batches with each word of `--absent`, views of views, PCA, projections, three kinds of PC-Relate, a haploid species, and a
+cohort that 5be2bace had begun. It did not recompute those results, which `tests/roads/test_repeating.py` does for tables and matrices. It found two faults:
+
+- The sentence for `--absent ref` claimed too much ([N2010](bugs/N2010-the-paragraph-says-that-every-absent-site-was-filled.md)).
+- `--allow-absent-chunks` left no trace ([N2011](bugs/N2011-absent-chunks-are-not-recorded.md)).
+
+No paragraph named a file or a cohort. A colleague who was given only a result saw no cohort's name. The rest of the provenance has the names of the genotype files, as it had before.
+
+It also upgraded that cluster of 16 nodes from 5be2bace, one node at a time, while two users uploaded, appended and multiplied. All 221 tables were right, and none was refused.
+The longest took 12 s, while the first ledger was replaced. One trap: the client of 5be2bace takes its `User-Agent` from the installed package's metadata. Its source on the
+`PYTHONPATH` of a 0.3.0 installation therefore calls itself 0.3.0, and that is how the older of those two users was served to the end. With its own metadata, it was refused.
+
+The model also read the tests that changed:
+
+|test|verdict|
+|---|---|
+|earlier clients store bare arrays, get plain products, and unshare|the mechanism is gone, and each such call is now tested to be refused|
+|earlier clients save no analysis|weaker: one request stood for both `result` and `compact`, and a program without the JSON header was no longer tried. A new test has each of them|
+|`test_help.py`, `test_installing.py` and `test_alerts.py`|as strict, since the last two now compare the whole build|
+|`test_stored_filters.py`|stricter, since it now fixes the place of both extra steps|

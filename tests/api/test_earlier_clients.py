@@ -67,6 +67,17 @@ def test_a_plain_program_without_a_name_is_served(client, program):
     assert program.get(f"/jobs/{job}/manifest").is_success
 
 
+@pytest.mark.parametrize(("route", "option"), [("/manifest", "compact"), ("", "result")])
+def test_each_way_to_read_a_result_is_refused_only_with_an_earlier_clients_headers(
+    client, program, route, option
+):
+    job = client.submit(client.upload(study(20, 100).calls))
+    job.wait()
+    path, asked = f"/jobs/{job.id}{route}", {option: True}
+    assert "older than 0.3.0" in program.get(path, params=asked, headers=OF_45C0C932).json()["message"]
+    assert program.get(path, params=asked).is_success
+
+
 def test_todays_client_is_served_behind_a_proxy_that_drops_its_name(client, tmp_path, monkeypatch):
     monkeypatch.delitem(service._HEADERS, "User-Agent")
     data = study(30, 200, seed=5)

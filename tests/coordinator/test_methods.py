@@ -62,6 +62,11 @@ def test_an_option_that_changes_how_a_file_is_read_is_told(tmp_path):
     assert "(--minus-one genotype)" in describe(open_source([[-1, 0, 1]], minus_one="genotype").steps)
 
 
+@pytest.mark.parametrize("word", ["ref", "merged"])
+def test_the_paragraph_does_not_claim_that_a_chromosome_which_the_files_lack_was_filled(word):
+    assert "chromosomes that the files have" in describe([READ, Step("absent", word, 100, 500, {})])
+
+
 def grown(steps, thresholds, build="0.3.0+a"):
     """Appends a batch of ten for each threshold of --mind, which leaves out one. None is no filter."""
     for threshold in thresholds:

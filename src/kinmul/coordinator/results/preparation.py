@@ -65,8 +65,8 @@ SENTENCES: dict[str, tuple[str, str]] = {
     "pcs": ("{components} principal components were given", "--pcs"),
     "regression": ("Each marker was fitted to those components among {samples} training samples", ""),
     "ancestry": (
-        "Of the principal components of {samples} training samples, the {components} that stood out from the "
-        "noise were used, and each marker was fitted to them",
+        "Of the principal components of {samples} training samples, those that stood out from the noise "
+        "were used, {components} in all, and each marker was fitted to them",
         "",
     ),
 }
@@ -84,8 +84,9 @@ _OF_SAMPLES = ("keep", "remove", "mind")
 _OF_MARKERS = ("chr", "extract", "exclude", "autosomes", "drop-unusable", "geno", "hwe", "maf", "align")
 _ABSENT = {
     "missing": "Any site absent from the files was to be taken as unknown",
-    "ref": "Any site absent from the files was to be taken as homozygous reference",
-    "merged": "Missing calls, and any site absent from the files, were taken as homozygous reference",
+    "ref": "On the chromosomes that the files have, any absent site was to be taken as homozygous reference",
+    "merged": "Missing calls were taken as homozygous reference, and so was any absent site on the "
+    "chromosomes that the files have",
 }
 # What each count of a step means. `_counts` puts any other into words by its name.
 _COUNTS = {
@@ -121,7 +122,7 @@ _COUNTS = {
     "absent_sites_taken_for_ref": "absent sites taken as homozygous reference",
     "absent_calls_taken_for_ref": "missing calls taken as homozygous reference",
     "markers_without_calls": "markers of the cohort given missing calls",
-    "absent_sites_taken_for_missing": "sites absent from the files taken as missing",
+    "absent_sites_taken_for_missing": "of them because the files lacked them",
 }
 _EARLIER_CLIENT = (
     "It was not recorded whether those filters of markers counted another cohort's samples too, or took "
