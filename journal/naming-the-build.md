@@ -33,3 +33,6 @@ Refusing every request with that name would be simpler, and the manual allowed i
 which those clients show whenever they store a cohort, submit a job, read a result or change a share.
 
 A client of 0.2.0 behind a proxy that replaces `User-Agent` cannot be told from a user's program. The paragraph of its cohorts says that the client's build was not recorded.
+
+Nothing refuses the other direction. A coordinator of 0.2.0 serves a client of 0.3.0, and gives its own answers: a testing model got a haploid matrix with 2.018 on the diagonal
+in place of 1.009. That result names kinmul 0.2.0. So the clients must not be upgraded before the last coordinator.
