@@ -37,5 +37,5 @@ Earlier versions did not store the ploidy, so their cohorts cannot be recognised
 ## What a second testing model tried
 
 With 120 strains on a running cluster, the matrix was within 1.2e-7 of plink2's from a `.vcf`, `.vcf.gz`, `.bcf` and a `.pgen` with a `.pvar.zst`. So it was after an append of a declared or an undeclared batch,
-and through a filter of a colleague's shared cohort. Appends of the other ploidy were refused in both directions, also with `--align`, and so was KING with a haploid cohort on either side. `project`, `multiply`
+through a filter of a colleague's shared cohort, and after a backup and a restore. Appends of the other ploidy were refused in both directions, also with `--align`, and so was KING with a haploid cohort on either side. `project`, `multiply`
 and their `verify` passed. No fault was found. `verify` against a file that lacks the declaration calls the matrix wrong, and does not say that the ploidy is the reason.
