@@ -657,3 +657,4 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1971 | [The manual promises that PC-Relate removes any ancestry of 20 samples, which a large cohort can hide](N1971-twenty-samples-are-too-few-in-a-large-cohort.md) | a testing model |
 | N1990 | [A centred batch without −1 is misread beside a centred cohort](N1990-a-centred-batch-without-minus-one-is-misread.md) | a testing model |
 | N1991 | [Useless markers hide contamination from `qc`](N1991-useless-markers-hide-contamination-from-qc.md) | a testing model |
+| N2020 | [No cohort can be deleted from a full store while too few witnesses are up](N2020-a-full-store-that-nobody-can-empty.md) | a testing model |
