@@ -124,7 +124,10 @@ class Projection(Analysis, frozen=True, tag="projection"):
         return "Each sample's projection is a mean over the markers at which it has a call."
 
     def describe_reduction(self) -> str:
-        return "Genotypes were standardised by the allele frequencies that came with the loadings."
+        return (
+            "Genotypes were standardised by the allele frequencies that came with the loadings. "
+            "Any marker without one was left out."
+        )
 
 
 class Pca(Analysis, frozen=True, tag="pca"):
@@ -367,6 +370,8 @@ class Pca(Analysis, frozen=True, tag="pca"):
 
     def describe_reduction(self) -> str:
         others = " Samples outside the training set were projected onto them." * (self.training is not None)
+        if self.version >= SHARING_MARKERS:
+            others += " Any marker with too few training calls for a loading was left out of projections."
         rounding = f" plus {_FIRST_ROUNDING:g} of the first" * (self.version == 1)
         ploidy = HAPLOID_CALLS + " " if self.haploid else ""
         return (
