@@ -646,8 +646,6 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1881 | [Two builds with different answers have one version](N1881-two-builds-have-one-version.md) | a testing model |
 | N2010 | [The methods paragraph says that every absent site was filled](N2010-the-paragraph-says-that-every-absent-site-was-filled.md) | a testing model |
 | N2011 | [`--allow-absent-chunks` is not recorded](N2011-absent-chunks-are-not-recorded.md) | a testing model |
-| N2010 | [The methods paragraph says that every absent site was filled](N2010-the-paragraph-says-that-every-absent-site-was-filled.md) | a testing model |
-| N2011 | [`--allow-absent-chunks` is not recorded](N2011-absent-chunks-are-not-recorded.md) | a testing model |
 | N1900 | [Genotypes that are coded −1, 0 and 1 are read as missing calls](N1900-centred-genotypes-are-read-as-missing.md) | a testing model |
 | N1901 | [The matrix of a species that is declared haploid is twice plink2's](N1901-a-haploid-matrix-is-twice-plink2s.md) | a testing model |
 | N1902 | [`qc` calls clean admixed people contaminated, and the manual removes them](N1902-qc-calls-admixed-people-contaminated.md) | a testing model |
