@@ -1,7 +1,8 @@
 """Reads the samples of large .bed files where they lie, so that an upload needs no scratch file to wait for.
 
 A band is a few thousand samples, and costs one read for each marker. The next band is read while this one is
-being sent. journal/reading-near-the-floor.md has the race against the scratch file.
+being sent, and a band is dropped once all its rows have been taken. journal/reading-near-the-floor.md has the
+race against the scratch file.
 """
 
 import threading
@@ -28,7 +29,7 @@ BAND_BYTES, LARGEST_BAND_BYTES = 64 << 20, 512 << 20
 MOST_BANDS = 128  # of files beyond 8 GiB, whose scratch file would be far harder to spare than that memory
 LEAST_READ_BYTES = 512  # with less, the system calls cost more than a scratch file does
 SLOWEST_READ_S = 20e-6  # a read from the system's cache takes 1 µs, and one from a disk at least 50
-_KEPT_BANDS = 3  # the chunks that are under way lie in two, and one is read ahead
+_UNDER_WAY_BYTES = 128 << 20  # the most that an upload's streams ask for at once
 _THREADS = 8  # which read 1 GB/s. More only compete for the file and the interpreter with those that send
 _STEP = 2048  # markers that one thread reads and turns at a time
 
@@ -54,6 +55,14 @@ def rows_of(paths: Sequence[Path], slabs: Iterable[Slab], samples: int) -> "Band
     return bands if bands.is_quick() else bands.copied()
 
 
+class _Band:
+    """One band in memory, or on its way there."""
+
+    def __init__(self, rows: Future[Packed], samples: int) -> None:
+        self.rows = rows
+        self.is_taken = np.zeros(samples, bool)  # for each row, whether a reader has asked for it
+
+
 class Bands:
     def __init__(
         self, places: list[tuple[RowReader, NDArray[np.int64]]], samples: int, versions: Versions
@@ -65,7 +74,10 @@ class Bands:
         step = max(4, chunk_rows(self.markers))
         width = row_bytes(self.markers)
         self._height = step * max(1, _band_bytes(samples * width) // (step * width))
-        self._bands: dict[int, Future[Packed]] = {}
+        self._bands: dict[int, _Band] = {}  # by their first samples, in the order in which they were begun
+        # The rows under way can begin inside one band and end inside another, and one more is read ahead.
+        # Only a reader that skips rows reaches this limit.
+        self._most_bands = 3 + _UNDER_WAY_BYTES // (self._height * width)
         self._spare: list[memoryview] = []
         self._lock = threading.Lock()
 
@@ -88,22 +100,34 @@ class Bands:
     def packed(self, lo: int, hi: int) -> Packed:
         parts = [np.empty((0, row_bytes(self.markers)), np.uint8)]
         for top in range(lo - lo % self._height, hi, self._height):
-            band = self._band(top)
-            if top + self._height < self.samples:
-                self._band(top + self._height)
-            parts.append(band.result()[max(0, lo - top) : hi - top])
+            wanted = slice(max(0, lo - top), hi - top)
+            parts.append(self._take(top, wanted).result()[wanted])
         return np.concatenate(parts)  # a copy, so that a chunk that is slow to send holds no whole band
 
-    def _band(self, top: int) -> Future[Packed]:
+    def _take(self, top: int, wanted: slice) -> Future[Packed]:
+        """Returns the band that begins at sample `top`, and notes that these of its rows were asked for.
+
+        The streams of an upload come in any order. So a band is kept until its last row is taken, and only
+        its first reader starts the next band: a late one might start a band that is over and done with.
+        """
         with self._lock:
-            if not (band := self._bands.pop(top, None)):
-                helper = ThreadPoolExecutor(1, thread_name_prefix="kinmul-band")
-                band = helper.submit(self._load, top)
-                helper.shutdown(wait=False)
-            self._bands[top] = band
-            while len(self._bands) > _KEPT_BANDS:
+            band = self._begin(top)
+            if not band.is_taken.any() and top + self._height < self.samples:
+                self._begin(top + self._height)
+            band.is_taken[wanted] = True
+            if band.is_taken.all():
+                del self._bands[top]
+            while len(self._bands) > self._most_bands:
                 del self._bands[next(iter(self._bands))]
-            return band
+            return band.rows
+
+    def _begin(self, top: int) -> _Band:
+        """Starts to load a band, unless it is here."""
+        if top not in self._bands:
+            loader = ThreadPoolExecutor(1, thread_name_prefix="kinmul-band")
+            self._bands[top] = _Band(loader.submit(self._load, top), min(self._height, self.samples - top))
+            loader.shutdown(wait=False)
+        return self._bands[top]
 
     def _load(self, top: int) -> Packed:
         band = self._memory()[: self.samples - top]
