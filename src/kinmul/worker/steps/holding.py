@@ -57,6 +57,7 @@ class Holder:
         self._replies: Recent[Hashable, Reply] = Recent(KEPT_BYTES)
         self._steps: dict[str, tuple[int, float]] = {}  # that each leader last asked for, and when
         self._tasks: set[asyncio.Task[object]] = set()
+        self._pace = matrix.Pace()
         self._has_ended = False
 
     def drop(self) -> None:
@@ -97,12 +98,14 @@ class Holder:
                     await self._wait_while_passed(name, wish)
                 if _is_lacking(self._parts.get(name)):
                     twins = {each.name: partial(self._links.call, each) for each in wish.twins}
-                    maker = matrix.Maker(self._equipment, wish, {**twins, self._equipment.name: self.grant})
+                    summers: dict[str, matrix.Summer] = {**twins, self._equipment.name: self.grant}
+                    maker = matrix.Maker(self._equipment, wish, summers, self._pace)
                     self._parts[name] = self._start(maker.make(self._memory.allocate))
                 return (await _outcome(self._parts[name]))[1]
             case SumPairs():
                 key = checksum_of(replace(wish, rank=0))
-                return await self._once(key, partial(matrix.sum_pairs, self._equipment, wish))
+                summing = partial(matrix.sum_pairs, self._equipment, wish)
+                return await self._once(key, partial(self._pace.timed, summing))
             case AskKeeper():
                 await self._equipment.drill.wait_while_held_at(wish.step)
                 await self._wait_while_passed(key := checksum_of((wish.part, wish.vectors, wish.scale)), wish)

@@ -5,6 +5,7 @@ Freivalds' test. So the pool sums each pair once, and a keeper's part is right i
 """
 
 import asyncio
+import math
 import time
 from collections import Counter
 from collections.abc import Awaitable, Callable
@@ -26,7 +27,8 @@ from kinmul.worker.steps.racing import all_of, helped_or_own
 from kinmul.worker.steps.shares import THREAD_ENTRIES, on_a_core, on_cores
 from kinmul.worker.tasks.context import Equipment
 
-# A keeper does without a twin whose tiles take so many times as long as its own, and in all so much more.
+# A twin may take LATE times as long for a tile as this keeper does on average. Once it has held this keeper
+# up by LATE_S beyond that, the keeper does without it.
 LATE, LATE_S = 2, 2.0
 # A tile takes so much for the sums, and for rows and sketches at each marker.
 TILE_BYTES, MARKER_BYTES = 6 << 20, 300
@@ -34,11 +36,34 @@ TILE_BYTES, MARKER_BYTES = 6 << 20, 300
 Summer = Callable[[SumPairs], Awaitable[Reply]]
 
 
+class Pace:
+    """Measures how long this worker takes to sum a tile, including its wait for a core.
+
+    A keeper cannot time its own requests for that, since one returns at once if a twin has asked first.
+    """
+
+    def __init__(self) -> None:
+        self._seconds, self._tiles = 0.0, 0
+
+    async def timed(self, summing: Callable[[], Awaitable[Reply]]) -> Reply:
+        began = time.monotonic()
+        reply = await summing()
+        self._seconds += time.monotonic() - began
+        self._tiles += 1
+        return reply
+
+    @property
+    def tile_s(self) -> float:
+        """The mean so far. Before the first tile it is infinite, so that no twin counts as late."""
+        return self._seconds / self._tiles if self._tiles else math.inf
+
+
 class Maker:
-    def __init__(self, equipment: Equipment, wish: Keep, summers: dict[str, Summer]) -> None:
+    def __init__(self, equipment: Equipment, wish: Keep, summers: dict[str, Summer], pace: Pace) -> None:
         """`summers` are this worker and its twins. Each keeps its latest sums, since all ask for them."""
-        self._equipment, self._wish, self._summers = equipment, wish, summers
-        self._behind_s = dict.fromkeys(summers, 0.0)  # of those who still take part
+        self._equipment, self._wish, self._summers, self._pace = equipment, wish, summers, pace
+        # For each summer that still takes part, the seconds by which it has held this keeper up.
+        self._behind_s = dict.fromkeys(summers, 0.0)
         self._effort = Effort(wish.rank)
 
     async def make(self, allocate: Callable[[int], NDArray[np.uint8]]) -> tuple[Part, Reply]:
@@ -70,33 +95,44 @@ class Maker:
         return max(1, min(budget.threads + 1, room // len(self._summers)))
 
     async def _add_slab(self, totals: dict[int, NDArray[np.int64]], first: int) -> None:
-        """To the sums and the counts of a round's tiles."""
-        own, began = self._equipment.name, time.monotonic()
+        """Adds the slab of markers that begins at `first` to the sums and counts of a round's tiles."""
+        own = self._equipment.name
         names = {nth: self._summer_of(nth) if len(totals) == len(self._summers) else own for nth in totals}
-        shares, took_s = Counter(names.values()), dict[str, float]()
-
-        def behind_s(name: str, spent_s: float) -> float:
-            return max(
-                0, self._behind_s.get(name, 0) + spent_s - LATE * shares[name] * took_s.get(own, np.inf)
-            )
+        shares = Counter(names.values())
 
         async def add(nth: int, name: str) -> None:
             wish = self._tile(nth, first)
-            if name == own:
-                found = await self._summed(wish)
-            else:
-                found = await helped_or_own(
-                    self._checked(self._summers[name], wish),
-                    partial(self._without, name, wish),
-                    lambda: name not in self._behind_s or behind_s(name, time.monotonic() - began) > LATE_S,
-                )
-            took_s[name] = time.monotonic() - began
+            found = await (self._summed(wish) if name == own else self._from_twin(name, wish, shares[name]))
             left, right = await _rows(self._equipment, wish)
             counting = partial(_add, totals[nth], found, wish, left, right)
             await on_a_core(self._equipment, counting, self._effort)
 
         await all_of([add(*each) for each in names.items()])
-        self._behind_s |= {name: behind_s(name, took_s[name]) for name in took_s.keys() & self._behind_s}
+
+    async def _from_twin(self, twin: str, wish: SumPairs, share: int) -> NDArray[np.int64]:
+        """Returns a twin's checked sums, or this keeper's own if the twin fails or is late.
+
+        `share` is the number of this round's tiles that the twin is asked for.
+        """
+        began, has_answered = time.monotonic(), False
+
+        def excess_s() -> float:
+            return time.monotonic() - began - LATE * share * self._pace.tile_s
+
+        async def ask(wish: SumPairs) -> Reply:
+            nonlocal has_answered
+            reply = await self._summers[twin](wish)
+            has_answered = True  # the time for the check is this keeper's own
+            if twin in self._behind_s:  # all rounds that are under way wait out the same pause
+                self._behind_s[twin] = max(0, self._behind_s[twin] + excess_s() / self._rounds_at_once())
+            return reply
+
+        def is_late() -> bool:
+            if has_answered:
+                return False
+            return self._behind_s.get(twin, math.inf) + max(0, excess_s()) > LATE_S
+
+        return await helped_or_own(self._checked(ask, wish), partial(self._without, twin, wish), is_late)
 
     def _summer_of(self, nth: int) -> str:
         """Those who are left share the tiles of a twin that they do without."""
