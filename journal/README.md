@@ -74,6 +74,7 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [Analyses of untypical cohorts](analyses-of-untypical-cohorts.md)
 - [Missing calls in PC-Relate's regression](missing-calls-in-the-regression.md)
 - [Placing samples that lack markers](placing-samples.md)
+- [Markers without a loading](markers-without-a-loading.md)
 - [What `verify` takes on trust](what-verify-takes-on-trust.md)
 
 ## Reading genotype files
