@@ -94,6 +94,7 @@ A testing model that wrote none of this played the following on real clusters, a
 | An equal submission, `kinmul fetch`, and a repair that cannot end while the holders are back | All three were held up: [N2050](bugs/N2050-a-needless-repair-holds-up-its-result.md), now fixed. It was found by reading. |
 | During a repair: a cancel, the job deleted, its cohorts deleted, its owner erased, its coordinator killed, a backup | Nothing was spoiled or left behind. |
 | A table with adopted tiles, and a code pinned to all five workers | Repaired without the two frozen holders. |
+| PCA, both holders frozen, the store away | Read in 2.5 s, with the scores of an earlier run. |
 | Pools of two and three workers, both holders frozen | The reader waits for the holders, since nobody could check a new copy. |
 | 24 readers of one table, two slow holders | One repair, and all had read within 4.8 s. |
 | Every holder slow, the store up | Four jobs were submitted and read in 0.7 to 1.1 s each, with no repair. |
@@ -103,6 +104,7 @@ An archive that overtakes a repair was played only in the ledger and with the re
 **Tests that a false alarm can fail.** Five tests read a table that has a single holder left, or whose workers have just restarted, and then demand an unchanged epoch:
 `test_the_other_holder_serves_what_one_cannot`, `test_any_one_machine_can_be_lost_without_computing_again`, `test_the_power_of_all_machines_is_cut`, and both in `test_racks.py`.
 They fail if that holder stalls for about 0.7 s. They were left as they are, since they are what would notice a gateway that reports too readily.
+Each passed once at a machine load of about 50.
 
 **The tests that the change rewrote or removed.**
 
