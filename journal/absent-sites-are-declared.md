@@ -106,8 +106,8 @@ That is the contract's price, and the manual now warns of it.
 **`merged` now fills one person's file too.** The first contract exempted it. But a truthful user of a caller's file says `ref`, so the exemption could only overrule somebody who had cut one person out of a merge.
 
 **A merge can put one variant on two lines.** Eight pairings of files with multi-allelic sites had one wrong call. `bcftools merge` had written `A>G,AT` for one person and `A>AT` for another.
-`--drop-unusable` dropped the first line, and `merged` made the first person's `./.` on the second 0/0. If both lines are kept, they are refused or dropped as duplicates. A refusal would hit most large merges,
-since the dropped line's alleles are not kept. So the manual says to split before merging, which gave every call right for two files of 100 people.
+`--drop-unusable` dropped the first line, and `merged` made the first person's `./.` on the second 0/0. If both lines are kept, they are refused or dropped as duplicates. The first remedy was advice: the manual says to split before merging, which gave every call right for two files of 100 people.
+A refusal by position would hit most large merges. But the reader sees the dropped line's alleles, so it now leaves out exactly those markers whose variant that line has too ([N2061](bugs/N2061-a-variant-on-two-lines.md)).
 
 **The cost of counting all samples.** These are the seconds for four people against 100,000 stored samples at 20,000 markers, with four workers on a busy machine. Each is the range of six runs, alternating by threes.
 

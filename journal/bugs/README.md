@@ -23,6 +23,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
+| N2061 | [A carrier becomes 0/0 if a merge has put her variant on two lines](N2061-a-variant-on-two-lines.md) | a testing model |
 | N2050 | [A needless repair holds up its result](N2050-a-needless-repair-holds-up-its-result.md) | a testing model |
 | N1940 | [A reader waits if both holders of a segment are frozen or slow](N1940-a-reader-waits-for-two-holders.md) | a testing model |
 | N1621 | [PC-Relate can distort the kinships of a few better typed people if a cohort's arrays share under 1,600 common markers](N1621-arrays-that-share-few-markers.md) | simulation |

@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Hashable, Iterator, Sequence
 from operator import itemgetter
+from typing import NamedTuple
 
 from kinmul.data.cohorts.alignment import FEW
 from kinmul.data.cohorts.source import Source
@@ -11,6 +12,27 @@ from kinmul.data.packing import MISSING
 from kinmul.errors import Refused
 
 _OTHER_STRAND = str.maketrans("ACGT", "TGCA")
+
+
+class Variant(NamedTuple):
+    chromosome: str
+    position: int
+    reference: str
+    alternative: str
+
+
+def variants_of(marker: Marker) -> set[Variant]:
+    """Returns a variant for each ALT, without the last bases that it shares with REF.
+
+    A line whose REF is longer, for the sake of a deletion, has those bases in all its alleles.
+    """
+    found = set()
+    for alternative in marker.counted.split(","):
+        reference = marker.other
+        while reference[1:] and alternative[1:] and reference[-1] == alternative[-1]:
+            reference, alternative = reference[:-1], alternative[:-1]
+        found.add(Variant(marker.chromosome, marker.position, reference, alternative))
+    return found
 
 
 def refuse_duplicate_ids(name: str, labels: SourceLabels) -> None:

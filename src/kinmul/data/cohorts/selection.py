@@ -12,6 +12,7 @@ import numpy as np
 
 from kinmul.data import species
 from kinmul.data.cohorts import duplicates
+from kinmul.data.cohorts.absent_steps import MEAN_ZEROS
 from kinmul.data.cohorts.chromosomes import Choice
 from kinmul.data.cohorts.file_counts import FileCounts
 from kinmul.data.cohorts.files import can_be_reread, is_zarr, open_panel
@@ -40,7 +41,7 @@ _STEPS = {  # the options, each with what it counts
     "extract": ["dropped_not_extracted"],
     "exclude": ["dropped_excluded"],
     "autosomes": ["dropped_not_autosomal"],
-    "drop-unusable": [f"dropped_{flaw}" for flaw in _FLAWS],
+    "drop-unusable": [*(f"dropped_{flaw}" for flaw in _FLAWS), "dropped_on_two_lines"],
 }
 _ON_READING = ("dropped_negative_position", "read_as_hard_calls")
 
@@ -50,10 +51,16 @@ class FileView(NamedTuple):
     rows: Numbers
 
 
-def read_panels(
-    paths: Sequence[Path], name: str, reading: Reading
-) -> tuple[Transposed | bed_bands.Bands | FileView, SourceLabels, list[Step], Mapping[str, Sequence[int]]]:
-    """The chosen calls, their labels, the steps that chose them, and the places of the other markers."""
+class Chosen(NamedTuple):
+    calls: Transposed | bed_bands.Bands | FileView
+    labels: SourceLabels
+    steps: list[Step]  # that chose them
+    left_out: Mapping[str, Sequence[int]]  # the places of the other markers
+    columns: list[int] | None  # if only these are to be kept, which was not known until all had been read
+
+
+def read_panels(paths: Sequence[Path], name: str, reading: Reading) -> Chosen:
+    """Reads the chosen samples and markers of one cohort's files."""
     declared = species.declared_by_all(paths)
     selection = Selection(reading, declared.autosomes if declared else None)
     first = open_panel(paths[0], reading)
@@ -77,6 +84,7 @@ def read_panels(
         duplicates.refuse_overlap(selection.files, selection.declared_autosomes)
     if selection.markers:
         selection.refuse_losses(name)
+    columns = selection.without_second_lines(name)
     counts = {what: count for what in _ON_READING if (count := selection.left_out[what])}
     markers = selection.seen - counts.get("dropped_negative_position", 0)
     read = Step("read", short_name(paths), everybody, markers, counts)
@@ -86,7 +94,7 @@ def read_panels(
     if declared:
         steps += declared.steps(read.samples, markers)
     steps += selection.steps(read.samples, read.markers)
-    return calls, labels, steps, selection.places_left_out
+    return Chosen(calls, labels, steps, selection.places_left_out, columns)
 
 
 def _numbers(rows: Sequence[int]) -> Numbers:
@@ -109,6 +117,8 @@ class Selection:
         self.declared_autosomes = declared_autosomes
         self._others: dict[str, str] = {}  # why to leave chromosomes out, of those of the markers at hand
         self._extracted_elsewhere = 0  # markers that --extract lists and --chr leaves out
+        self._of_multi_allelic: set[duplicates.Variant] = set()  # noted only if the word is ref or merged
+        self._means_zeros = any(word in MEAN_ZEROS for word in reading.absent_words[:1])
         self._dropped_as_haploid = False  # a dosage on 23, 24 or 26
         self._reading, self._autosomes = reading, reading.autosomes or reading.autosomes_if_known
         self._lists = {option: listed_in(getattr(reading, option)) for option in LISTS}
@@ -183,6 +193,32 @@ class Selection:
             remedy = f"{fractional:,} have fractional dosages, so pass --hard-calls to use their calls (GT)"
         self._reading.refuse_loss(kept, kept + dropped, f"{name}: --drop-unusable keeps", remedy)
 
+    def without_second_lines(self, name: str) -> list[int] | None:
+        """Leaves out each marker whose variant is also on a multi-allelic line, and returns the others.
+
+        `bcftools merge` can write a variant on two lines. A carrier is then on only one of them, and would
+        pass for 0/0 on the other. Returns None if there is no such marker.
+        """
+        positions = {variant.position for variant in self._of_multi_allelic}
+        repeated = {
+            column: marker
+            for column, marker in enumerate(self.markers if positions else ())
+            if marker.position in positions and duplicates.variants_of(marker) & self._of_multi_allelic
+        }
+        if not repeated:
+            return None
+        if not self._reading.drop_unusable:
+            raise bad_file(
+                name,
+                f"{next(iter(repeated.values()))} is also on a multi-allelic line, whose carriers would be "
+                "taken for 0/0; split your files with `bcftools norm -m-` before you merge them, or pass "
+                "--drop-unusable to leave such markers out",
+            )
+        self.left_out["dropped_on_two_lines"] = len(repeated)
+        for marker in repeated.values():
+            self.places_left_out[marker.chromosome].append(marker.position)
+        return [column for column in range(len(self.markers)) if column not in repeated]
+
     def steps(self, samples: int, markers: int) -> Iterator[Step]:
         """What each option left of a source of this size, in the order in which `_reason` applies them."""
         asked = {option: listed.file for option, listed in self._lists.items() if listed}
@@ -203,6 +239,9 @@ class Selection:
         unscaled = {bare_name(markers[row].chromosome) for row, flaw in flaws.items() if flaw == "unscaled"}
         self._dropped_as_haploid |= bool(unscaled & species.NUMBERED)
         self.seen += len(markers)
+        for row, flaw in flaws.items():
+            if self._means_zeros and flaw == "multi_allelic":
+                self._of_multi_allelic |= duplicates.variants_of(markers[row])
         if self._autosomes or self._choice:
             chromosomes = set(map(itemgetter(1), markers))
             self._others = {each: reason for each in chromosomes if (reason := self._against(each))}

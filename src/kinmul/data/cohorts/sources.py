@@ -74,8 +74,8 @@ def _read_files(paths: list[Path], reading: Reading) -> Source:
     arrays = paths[0].suffix == ".npy"
     versions = Versions([each for path in paths for each in files.parts_of(path)])
     in_doubt = arrays and reading.minus_one is None and may_be_centred(name, map(npy.as_stored, paths))
-    rows, labels, steps, left_out = (
-        (npy.read(paths, name, centred=reading.minus_one == "genotype"), SourceLabels(), [], {})
+    rows, labels, steps, left_out, columns = (
+        (npy.read(paths, name, centred=reading.minus_one == "genotype"), SourceLabels(), [], {}, None)
         if arrays
         else read_panels(paths, name, reading)
     )
@@ -96,10 +96,13 @@ def _read_files(paths: list[Path], reading: Reading) -> Source:
         "left_out": left_out,
     }
     if isinstance(rows, FileView):
-        return View.of(rows.whole, rows.rows, **described)
-    source = Source(
-        samples=rows.samples, markers=rows.markers, read=rows.packed, may_be_centred=in_doubt, **described
-    )
+        source: Source = View.of(rows.whole, rows.rows, **described)
+    else:
+        source = Source(
+            samples=rows.samples, markers=rows.markers, read=rows.packed, may_be_centred=in_doubt, **described
+        )
+    if columns is not None:
+        source = source.take(columns)
     return _select(_after_reading(source, short_name(paths), reading), reading) if arrays else source
 
 
