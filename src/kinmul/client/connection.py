@@ -31,7 +31,7 @@ from kinmul.data.cohorts.batches import read_batch
 from kinmul.data.cohorts.name_lists import mostly_not_found, read_lists
 from kinmul.data.cohorts.reading import Missing, Reading, ReadingOptions, with_options
 from kinmul.data.cohorts.sources import Genotypes, read_source
-from kinmul.errors import Refused, Unavailable
+from kinmul.errors import KinmulError, Refused, Unavailable
 from kinmul.planning.plan import Scheme
 from kinmul.protocol import models
 
@@ -320,7 +320,8 @@ class Client:
         Args:
             work_s: How many seconds the service may need to count genotypes before it answers.
         """
-        if submission.key is None:  # with a key, the client's own retries cannot start a second job
+        has_own_key = submission.key is not None
+        if not has_own_key:  # with a key, the client's own retries cannot start a second job
             submission = submission.model_copy(update={"key": uuid.uuid4().hex})
         attempt, work_s = new_attempt(), max(work_s, self._planning_s(submission))
 
@@ -328,7 +329,9 @@ class Client:
             info = self._service.call(
                 models.JobInfo, "POST", "/jobs", submission, query=query, headers=attempt, work_s=work_s
             )
-            return Job(self._service, info, submission)
+            job = Job(self._service, info, submission)
+            _refuse_earlier_service(job, may_be_deleted=not has_own_key)
+            return job
 
         try:
             return send()
@@ -616,3 +619,22 @@ def _submission(a: Named, b: Named | None, **fields: object) -> models.Submissio
             "bad-input", "a job takes stored cohorts; upload the data first, or call kinmul.multiply"
         )
     return validated(models.Submission, a=names[0], b=names[1], **fields)
+
+
+def _refuse_earlier_service(job: Job, *, may_be_deleted: bool) -> None:
+    """Refuses a job that a coordinator from before 0.3.0 has just accepted, since its result may be wrong.
+
+    Only those give a job no title. The report's `version` would not tell: today's coordinator names an
+    earlier one too, if it reuses a result. A job with the user's own key may be older, so it is left alone.
+    """
+    if job.info.title:
+        return
+    if may_be_deleted:
+        with suppress(KinmulError):
+            job.delete()
+    raise Refused(
+        "bad-input",
+        "the service runs a kinmul older than 0.3.0, which computes some matrices, components and kinships "
+        "wrongly; ask its operator to upgrade the coordinators, and then submit the job again"
+        + ("" if may_be_deleted else f", with another key than that of job {job.id}"),
+    )
