@@ -10,6 +10,11 @@ from numpy.typing import NDArray
 from kinmul.analyses.interface import Kind
 from kinmul.protocol import models
 
+FILLED_BY_GUESS = (
+    "An earlier version of kinmul guessed that a cohort of this result is 0/0 at the sites that its files "
+    "did not list. That is right only if they were the unfiltered variant sites of whole genomes. If they "
+    "were not, upload the files again with --absent missing, and compute the result again."
+)
 _KINDS: dict[Kind, str] = {
     "table": "Table",
     "above": "Large entries",

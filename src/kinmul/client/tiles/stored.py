@@ -22,8 +22,9 @@ from kinmul.client.tiles.held import HeldTiles, NotHeld
 from kinmul.client.transport.ids import open_blocks
 from kinmul.client.transport.service import ServiceConnection
 from kinmul.client.transport.transfer import Progress
+from kinmul.data.cohorts.absent_steps import was_filled_by_guess
 from kinmul.data.id_blocks import BlockedIds, IdList, take
-from kinmul.data.labels import SourceLabels, refuse_control_characters
+from kinmul.data.labels import SourceLabels, Step, refuse_control_characters
 from kinmul.data.threads import in_order, threads_for
 from kinmul.errors import KinmulError
 from kinmul.protocol import bundles, models
@@ -197,7 +198,9 @@ class StoredResult(Described):
 
     def _warnings_of_inputs(self) -> list[str]:
         """The warnings that follow from the manifest."""
-        return self._warnings_of_pairing()
+        inputs = self.provenance.get("inputs", [])
+        is_guessed = any(was_filled_by_guess([Step(**step) for step in each["steps"]]) for each in inputs)
+        return self._warnings_of_pairing() + [facts.FILLED_BY_GUESS] * is_guessed
 
     def _warnings_of_pairing(self) -> list[str]:
         labelled = self._noted.labelled_side
