@@ -7,13 +7,16 @@ from pathlib import Path
 import pytest
 
 import kinmul
-from kinmul.coordinator.results import preparation
+from kinmul.analyses.pc_relate import PcRelate
+from kinmul.analyses.steps.pca import Pca, Projection
+from kinmul.coordinator.results import preparation, provenance
 from kinmul.coordinator.results.preparation import clients, describe
 from kinmul.data import history
 from kinmul.data.cohorts import selection
 from kinmul.data.cohorts.reading import BY_CALLS
 from kinmul.data.cohorts.sources import open_source
 from kinmul.data.labels import APPEND, MOST_NOTES, Step
+from kinmul.planning.plan import CohortFacts
 from tests.genotypes.writers import study, write
 
 READ = Step("read", "first.bed", 100, 500, {})
@@ -65,6 +68,15 @@ def test_an_option_that_changes_how_a_file_is_read_is_told(tmp_path):
 @pytest.mark.parametrize("word", ["ref", "merged"])
 def test_the_paragraph_does_not_claim_that_a_chromosome_which_the_files_lack_was_filled(word):
     assert "chromosomes that the files have" in describe([READ, Step("absent", word, 100, 500, {})])
+
+
+def test_one_component_is_told_in_the_singular_and_a_projection_says_where_its_loadings_are_told():
+    cohort = CohortFacts(id="a", digest="", samples=9, markers=9, max_square_norm=9)
+    model = [Step(name, None, 9, 9, {"components": 1}) for name in ("pca", "pcs")]
+    told = [preparation.describe_model(model), PcRelate(components=1).describe_reduction()]
+    told += [provenance._of_steps(kind(components=1), cohort)[0] for kind in (Pca, Projection)]
+    assert all("component" in text and "components" not in text for text in told), told
+    assert "separate PCA, whose own methods paragraph" in told[-1]
 
 
 def grown(steps, thresholds, build="0.3.0+a"):

@@ -290,7 +290,7 @@ def test_markers_that_an_ancestrys_training_samples_lack_do_not_count_for_it(
             given, client, sparse=0.0884, missing="pairwise", method="pc-relate", train=trains, pcs=scores
         )
     assert pairs.read()[["row", "column", "kinship"]].tolist() == [(180, 200, pytest.approx(0.25, abs=0.03))]
-    assert "from 1 principal components" in pairs.provenance["methods"]
+    assert "from 1 principal component," in pairs.provenance["methods"]
     pairs.save(out := tmp_path / "a.kin0")
     matrix.save(tmp_path / "a")
     assert kinmul.verify(out, given, missing="pairwise").pairs == 1

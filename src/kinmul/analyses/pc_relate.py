@@ -80,11 +80,11 @@ class PcRelate(KinshipReducer, frozen=True, tag="pc-relate"):
     def describe_reduction(self) -> str:
         kept = "" if self.minimum is None else f" Pairs under {self.minimum:g} were dropped."
         count = self.components - (self.groups or 0)
+        components = f"{count} principal component{'s' * (count != 1)}"
         lacked = ", or if nearly all training samples of its ancestry lacked the marker" * bool(self.groups)
         return (
-            f"Each sample's own allele frequencies were predicted from {count} "
-            "principal components, and a marker did not count for it if that frequency was within 0.01 of 0 "
-            f"or 1{lacked}. "
+            f"Each sample's own allele frequencies were predicted from {components}, and a marker did not "
+            f"count for it if that frequency was within 0.01 of 0 or 1{lacked}. "
             "The product only screened the pairs, with a bound that loses none. For the others, two workers "
             "independently summed residuals and deviations that were rounded to 2^-19, and agreed bit for "
             f"bit.{kept}"

@@ -492,6 +492,8 @@ def _observe(saved: _Saved, left: _Sketch, right: _Sketch, progress: Progress | 
 
 
 def _open(path: Path) -> _Saved:
+    if not path.exists():
+        raise Refused("bad-input", f"{path} does not exist; give the path of the result that you saved")
     try:
         saved = _open_npy(path) if path.suffix == ".npy" else _open_zarr(path)
     except (OSError, ValueError, EOFError, LookupError, TypeError) as error:

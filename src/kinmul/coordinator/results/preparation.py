@@ -70,6 +70,14 @@ SENTENCES: dict[str, tuple[str, str]] = {
         "",
     ),
 }
+_OF_ONE_COMPONENT = {
+    "pca": (
+        "The first principal component of the training samples was computed, and the other samples were "
+        "projected onto it",
+        "--pcs 1",
+    ),
+    "pcs": ("One principal component was given", "--pcs"),
+}
 # These change no genotype and choose nothing. Earlier versions wrote the last two.
 WITHOUT_EFFECT = {
     "stored",
@@ -105,6 +113,7 @@ _COUNTS = {
     "dropped_rare": "rare markers left out",
     "dropped_negative_position": "markers with a negative position left out",
     "dropped_multi_allelic": "multi-allelic markers left out",
+    "dropped_on_two_lines": "markers left out that a multi-allelic line also had",
     "dropped_fractional": "markers with fractional dosages left out",
     "dropped_unscaled": "markers with dosages of unknown ploidy left out",
     "dropped_polyploid": "polyploid markers left out",
@@ -231,7 +240,8 @@ def _sentence(step: Step, are_sums: bool) -> str:
     }
     if step.step == history.POOLED and isinstance(step.value, float):
         words["value"] = f"{step.value:,.0f}"
-    text, option = (each.format_map(words) for each in SENTENCES[step.step])
+    sentence = _OF_ONE_COMPONENT.get(step.step) if words["components"] == 1 else None
+    text, option = (each.format_map(words) for each in sentence or SENTENCES[step.step])
     remaining = samples if step.step in _OF_SAMPLES else markers * (step.step in _OF_MARKERS and not are_sums)
     counted = "" if step.step in (history.UNRECORDED, SPREAD) else _counts(counts)
     return f"{text}{_aside(option, counted, remaining and f'{remaining} remained')}."

@@ -139,8 +139,14 @@ def _of_steps(analysis: Analysis, cohort: CohortFacts) -> list[str]:
         trained = int(analysis.trains(cohort.samples).sum())
         among = f"all {trained:,} samples" if analysis.training is None else f"{trained:,} training samples"
         asked = f"The first {analysis.components} components (--pcs {analysis.components}) are of {among}."
+        if analysis.components == 1:
+            asked = f"The first component (--pcs 1) is of {among}."
     elif isinstance(analysis, Projection):
-        asked = f"The samples were projected onto the loadings of {analysis.components} earlier components."
+        components = f"{analysis.components} earlier component{'s' * (analysis.components != 1)}"
+        asked = (
+            f"The samples were projected onto the loadings of {components}. The loadings came from a "
+            "separate PCA, whose own methods paragraph tells how they were made."
+        )
     return [
         asked,
         analysis.describe_missing_calls_of(cohort.samples) if cohort.missing else _NO_MISSING_CALLS,
