@@ -45,7 +45,27 @@ training calls, so one exact step gives each sample's factor. The loadings are n
 
 **What remains.** The ridge is heavier on a component that few samples carry, so just above the limit a projection can be somewhat more
 than 5% short: 0.945 with ten components and 100 of 400 samples. And only the samples of the PCA's own cohort decide whether the loadings
-are fitted. Summed ones would still shrink a sample of `project` that has mostly those markers which many training samples lack.
+are fitted. Summed ones would still shrink a sample of `project` that has mostly those markers which many training samples lack
+([N2060](bugs/N2060-summed-loadings-shrink-a-later-sample.md)). This was measured with two populations, one component, 300 training samples and
+20,000 markers. Some training samples lacked a part of the markers, and 100 later samples had only that part. The table says how far out those
+were projected, where 1 is right. A star means that the loadings were fitted.
+
+| part of the markers | lacked by 5% | 10% | 25% | 50% | 90% |
+| --- | --- | --- | --- | --- | --- |
+| 1% | 0.95 | 0.89 | 0.74 | 0.51 | 0.09 |
+| 4% | 0.95 | 0.89 | 0.74 | 0.51 | 0.08 |
+| 10% | 0.95 | 0.89 | 0.74 | 1.00\* | NaN\* |
+| 20% or 40% | 0.95 | 0.90 | 0.99\* | 0.99\* | NaN\* |
+
+So the factor is the markers' call rate, as the theory says. No fix was built. These were judged on paper:
+
+| option | verdict |
+| --- | --- |
+| Fit the loadings if the worst marker could shrink a sample by 5% | It is sound, but one bad marker would change the result of an ordinary cohort. |
+| Fit them if the worst 1,000 markers could, since a sample with fewer calls is named anyway | It is sound too, but 1,000 are the worst 0.2% of a usual array, so most real cohorts would be fitted. |
+| Fit them if the worst tenth could | The tenth is a tuned threshold, and the first two rows above would remain. |
+| Bound the factor in `project` by the cohort's number of missing calls, which the provenance has | With 1% missing, it would refuse any sample with under a fifth of the markers. |
+| Store each marker's training calls with its loading, and let `project` divide by each sample's exact factor if that is over 5% from 1 | It is exact, and changes no ordinary result. It needs a new column in the tiles, in `.loadings` and in the web page's download. This is the one to build. |
 
 ## Loadings of earlier versions
 

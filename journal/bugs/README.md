@@ -18,6 +18,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1202 | [Whoever takes over a worker can read and delete the whole store, and run code on the other workers](N1202-a-worker-holds-the-stores-key.md) | a reviewing model |
 | R20 | [A user who comes under a public name gets only one gateway](R20-public-names-get-one-gateway.md) | a testing model |
 | N1424 | [One stalled worker can make a job of a fraction of a second take 44% longer](N1424-a-stall-costs-a-short-job-over-a-quarter.md) | a reviewing model |
+| N2060 | [`project` places a sample too near to zero if it has mostly markers that many training samples lack](N2060-summed-loadings-shrink-a-later-sample.md) | a testing model |
 
 ## Settled
 
