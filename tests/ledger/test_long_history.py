@@ -130,6 +130,7 @@ async def browse(ledger: Ledger, user: str | None) -> None:
         await ledger.cohorts.visible(user)
         await ledger.cohorts.find(user, "cohort-0", cohort_id(60), "unknown")
         await ledger.cohorts.labels(user, cohort_id(0))
+        await ledger.cohorts.sample_labels(cohort_id(0))
         await ledger.cohorts.with_marker_labels(cohort_id(0), cohort_id(1))
         await ledger.cohorts.are_alike(cohort_id(0), cohort_id(60))
         await ledger.cohorts.record_read(user, cohort_id(0))

@@ -301,10 +301,9 @@ def test_markers_that_an_ancestrys_training_samples_lack_do_not_count_for_it(
     assert pcs.GivenComponents.read(str(pcs.beside(out))).scores.shape == (201, 1)
     sign_in(page, cluster.token)
     page.evaluate("job => location.hash = job", pairs.outline.job)
-    assert (
-        download(page, page.locator("#downloads button", has_text=".pcs").inner_text()[2:]).read_text()
-        == text
-    )
+    # The page first shows the newest job, which is the matrix and has a .pcs file too.
+    button = page.locator(f'#downloads button[data-about="{pairs.outline.job}"]', has_text=".pcs")
+    assert download(page, button.inner_text()[2:]).read_text() == text
     pcs.beside(out).write_text(text.removesuffix("1\n") + "0\n")
     with pytest.raises(kinmul.Corrupt, match="training samples lack"):
         kinmul.verify(out, given, missing="pairwise")

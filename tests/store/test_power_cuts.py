@@ -60,7 +60,8 @@ async def test_confirmed_objects_survive_a_power_cut_of_all_replicas(tmp_path: P
 
 
 async def test_without_syncing_the_same_cut_loses_objects(tmp_path: Path, monkeypatch) -> None:
-    careless = Mutant("bundled/folder/server.py", "def main(", "os.fsync = lambda _: None\ndef main(", "")
+    without_syncing = "import os\nos.fsync = lambda _: None\ndef main("
+    careless = Mutant("bundled/folder/server.py", "def main(", without_syncing, "")
     for name, value in careless.install(tmp_path).items():
         monkeypatch.setenv(name, value)
     with mounted(tmp_path, "ext4", 2048 * MIB) as image, Stores.of(image.point, 1) as stores:
