@@ -204,6 +204,7 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 
 ## Measurements
 
+- [A newcomer reads the manual](a-newcomer-reads-the-manual.md)
 - [How the benchmarks make data, check answers and treat Dask](benchmark-method.md)
 - [Measuring the number](measuring-the-number.md)
 - [The number, and a million people, on many machines](the-number-on-many-machines.md)

@@ -245,7 +245,7 @@ def _read(path: Path) -> NameList:
 
 
 def _is_of_het(fields: list[str], ids: int) -> bool:
-    """Whether a line is so many IDs, O(HOM), E(HOM), OBS_CT and F, as docs/qc.md cuts it out of a report."""
+    """Whether a line is so many IDs, O(HOM), E(HOM), OBS_CT and F, as in a .het report."""
     if len(fields) != ids + 4:
         return False
     try:
