@@ -12,7 +12,9 @@ import pytest
 
 import kinmul
 from kinmul.builds import this_build
+from kinmul.config import load
 from kinmul.coordinator.results.preparation import OF_ANOTHER_PROGRAM
+from kinmul.supervision import ports
 from tests.upgrade.prepared import fingerprint
 from tests.upgrade.test_from_9484253 import in_place, restored
 
@@ -56,12 +58,15 @@ RESULTS = {
 }
 
 
-@pytest.fixture(scope="module", params=[in_place, restored])
-def upgraded(request, tmp_path_factory):
-    folder = tmp_path_factory.mktemp("old")
+def unpack(folder):
     with tarfile.open(Path(__file__).with_name("5be2bace.tar.xz")) as archive:
         archive.extractall(folder)
-    facts = json.loads((folder / "facts.json").read_text())
+    return json.loads((folder / "facts.json").read_text())
+
+
+@pytest.fixture(scope="module", params=[in_place, restored])
+def upgraded(request, tmp_path_factory):
+    facts = unpack(folder := tmp_path_factory.mktemp("old"))
     with request.param(folder) as cluster, cluster.connect(facts["token"]) as ada:
         yield ada, facts, folder / "files"
 
@@ -99,3 +104,14 @@ def test_a_reused_result_keeps_its_build_and_a_new_batch_is_told_apart_from_the_
     assert (
         "--mind 0.1;" in paragraph.partition("Batch 4: ")[2] and "whose build was not recorded" in paragraph
     )
+
+
+def test_a_folder_that_was_moved_opens_although_its_ledgers_port_is_taken(tmp_path):
+    facts = unpack(tmp_path)
+    [ledger] = load(tmp_path / "cluster/cluster.toml").nodes_of("ledger")
+    ports.claim(ledger.port)  # as another cluster would, unless one has
+    with in_place(tmp_path) as cluster:
+        assert cluster["ledger-0"].ports[0] != ledger.port
+        with cluster.connect(facts["token"]) as ada:
+            result = ada.job(facts["jobs"]["merged.kin0"]).result(120)
+            assert fingerprint(result, tmp_path / "merged.kin0") == facts["saved"]["merged.kin0"]

@@ -199,6 +199,9 @@ def _placed(config: Config, counts: Mapping[Role, int], workers: int, drivers: i
                     )
                 node = replace(node, port=0)
             nodes.append(node)
+    if not all(node.port for node in nodes if node.role == "ledger") and counts.get("store") == 1:
+        # A ledger in another folder and on another port passes for a clone if it has the same bucket's URL.
+        nodes = [replace(node, port=0) if node.role == "store" else node for node in nodes]
     return [
         node if node.port else replace(node, port=next(ports.free_blocks(len(node.ports)))) for node in nodes
     ]
