@@ -45,7 +45,7 @@ training calls, so one exact step gives each sample's factor. The loadings are n
 
 **What remains.** The ridge is heavier on a component that few samples carry, so just above the limit a projection can be somewhat more
 than 5% short: 0.945 with ten components and 100 of 400 samples. And only the samples of the PCA's own cohort decide whether the loadings
-are fitted. Summed ones would still shrink a sample of `project` that has mostly those markers which many training samples lack
+are fitted. Plain sums still shrank a sample of `project` that has mostly those markers which many training samples lack
 ([N2060](bugs/N2060-summed-loadings-shrink-a-later-sample.md)). This was measured with two populations, one component, 300 training samples and
 20,000 markers. Some training samples lacked a part of the markers, and 100 later samples had only that part. The table says how far out those
 were projected, where 1 is right. A star means that the loadings were fitted.
@@ -57,7 +57,7 @@ were projected, where 1 is right. A star means that the loadings were fitted.
 | 10% | 0.95 | 0.89 | 0.74 | 1.00\* | NaN\* |
 | 20% or 40% | 0.95 | 0.90 | 0.99\* | 0.99\* | NaN\* |
 
-So the factor is the markers' call rate, as the theory says. No fix was built. These were judged on paper:
+So the factor is the markers' call rate, as the theory says. These fixes were judged on paper:
 
 | option | verdict |
 | --- | --- |
@@ -65,7 +65,31 @@ So the factor is the markers' call rate, as the theory says. No fix was built. T
 | Fit them if the worst 1,000 markers could, since a sample with fewer calls is named anyway | It is sound too, but 1,000 are the worst 0.2% of a usual array, so most real cohorts would be fitted. |
 | Fit them if the worst tenth could | The tenth is a tuned threshold, and the first two rows above would remain. |
 | Bound the factor in `project` by the cohort's number of missing calls, which the provenance has | With 1% missing, it would refuse any sample with under a fifth of the markers. |
-| Store each marker's training calls with its loading, and let `project` divide by each sample's exact factor if that is over 5% from 1 | It is exact, and changes no ordinary result. It needs a new column in the tiles, in `.loadings` and in the web page's download. This is the one to build. |
+| Store each marker's training calls with its loading, and let `project` divide by each sample's exact factor if that is over 5% from 1 | It is exact, and changes no ordinary result. It needs a new column in the tiles, in `.loadings` and in the web page's download. |
+
+## Evening the sums
+
+None of those was built, because the division can be done once, before the loadings are stored. Where a marker's training calls are over 5% from
+their mean, its sum is multiplied by the mean and divided by its own count. Every marker is then within 5% of the right scale, and so is any mean
+over markers. The files keep their columns, and the components and eigenvalues keep their bits. A marker with too few calls for a fit gets no
+loading here either, since scaling would multiply its noise. The cost is that one bad marker changes its own loading, and so the last digits of
+every projection. Such a job takes three or four more steps.
+
+With 200 training samples and 10,000 markers, later samples that had only the lacked part now lie so far out. The first row has only 100 calls
+for each sample, so it is noisy.
+
+| part of the markers | lacked by 5% | 10% | 25% | 50% | 70% | 90% |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1% | 0.95 | 1.00 | 1.01 | 1.07 | 1.09 | NaN |
+| 4% | 0.95 | 1.00 | 0.98 | 1.01 | 1.00 | NaN |
+| 10% | 0.95 | 0.98 | 0.96 | 0.98 | 0.97 | NaN |
+
+This assumes that the samples which lack a marker are like the others. If one ancestry lacks it, the marker says nothing about that ancestry,
+and no scale can mend that.
+
+Earlier loadings do not say which markers were lacked. So `project` assumes the worst, that a sample's markers have all of the cohort's missing
+calls, and refuses if the sample would then shrink by over 5%. With 1% missing, that is a sample with under a sixth of the markers. It also
+refuses some earlier loadings that were fitted and right, since the provenance does not tell them apart.
 
 ## Loadings of earlier versions
 

@@ -18,7 +18,6 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1202 | [Whoever takes over a worker can read and delete the whole store, and run code on the other workers](N1202-a-worker-holds-the-stores-key.md) | a reviewing model |
 | R20 | [A user who comes under a public name gets only one gateway](R20-public-names-get-one-gateway.md) | a testing model |
 | N1424 | [One stalled worker can make a job of a fraction of a second take 44% longer](N1424-a-stall-costs-a-short-job-over-a-quarter.md) | a reviewing model |
-| N2060 | [`project` places a sample too near to zero if it has mostly markers that many training samples lack](N2060-summed-loadings-shrink-a-later-sample.md) | a testing model |
 
 ## Settled
 
@@ -29,6 +28,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N2063 | [A plain job uses a cohort that was filled by a guess, and says nothing](N2063-a-plain-job-hides-a-guess.md) | a testing model |
 | N2062 | [A coordinator of 0.2.0 gives a client of 0.3.0 its wrong results](N2062-an-earlier-coordinator-serves-a-later-client.md) | a testing model |
 | N2061 | [A carrier becomes 0/0 if a merge has put her variant on two lines](N2061-a-variant-on-two-lines.md) | a testing model |
+| N2060 | [`project` places a sample too near to zero if it has mostly markers that many training samples lack](N2060-summed-loadings-shrink-a-later-sample.md) | a testing model |
 | N2050 | [A needless repair holds up its result](N2050-a-needless-repair-holds-up-its-result.md) | a testing model |
 | N1940 | [A reader waits if both holders of a segment are frozen or slow](N1940-a-reader-waits-for-two-holders.md) | a testing model |
 | N1621 | [PC-Relate can distort the kinships of a few better typed people if a cohort's arrays share under 1,600 common markers](N1621-arrays-that-share-few-markers.md) | simulation |

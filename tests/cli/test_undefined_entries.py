@@ -2,6 +2,7 @@
 
 import json
 import warnings
+from dataclasses import replace
 from pathlib import Path
 
 import msgspec
@@ -197,6 +198,25 @@ def test_earlier_loadings_are_refused_only_if_they_may_hide_markers_without_a_lo
     for onto in tmp_path / "a", result:
         with pytest.raises(kinmul.Refused, match=r"earlier version.* calls of s50 .*`kinmul pca` again"):
             kinmul.project(bed, onto, client, **PAIRWISE)
+
+
+def test_loadings_suit_a_small_array_that_half_of_the_training_samples_lack_unless_they_are_old(
+    client,  # noqa: F811
+    tmp_path,
+):
+    data, trains = study(160, 30_000), np.arange(160) < 120
+    data.calls[:] = local.populations(160, 30_000, groups=2)
+    later = replace(data, calls=np.where(np.arange(30_000) < 1100, data.calls, 3)).take(slice(120, None))
+    true = local.run(local.Pca().of(1, trains, 100), data.calls).by_sample[120:, 1]
+    data.calls[:60, :1100] = 3
+    bed, new = write(data, tmp_path / "a.bed"), write(later, tmp_path / "b.bed")
+    result = kinmul.pca(bed, 1, client, train=trains, **PAIRWISE)
+    result.save(tmp_path / "a")
+    kinmul.verify(tmp_path / "a.eigenvec", bed, **PAIRWISE)
+    scores = kinmul.project(new, tmp_path / "a", client, **PAIRWISE).scores[:, 0]
+    assert abs(abs(scores @ true / (true @ true)) - 1) < 0.05
+    with pytest.raises(kinmul.Refused, match=r"earlier version.* only 1,100 of .*`kinmul pca` again"):
+        kinmul.project(new, as_an_earlier_version(result, data, trains), client, **PAIRWISE)
 
 
 def test_frames_tell_apart_samples_that_are_numbered_within_families(client, tmp_path):  # noqa: F811

@@ -112,6 +112,8 @@ def first_component(training):
     values, vectors = np.linalg.eigh(grm(training, "plink2"))
     vector, p = vectors[:, -1] * np.sign(max(vectors[:, -1], key=abs)), frequencies(training)
     loadings = vector / (training < 3).mean(axis=1) @ _standardised(training, p) / values[-1]
+    shares = (called := (training < 3).sum(axis=0)) / called.mean()
+    loadings /= np.where(np.abs(shares - 1) > 0.05, shares, 1)
 
     def project(calls, columns=slice(None)):
         return _standardised(calls, p[columns]) @ loadings[columns] / (calls < 3).sum(axis=1)

@@ -6,7 +6,8 @@ the number of markers at which both samples have a call. With missing calls and 
 for an approximation, a pair's number is instead taken to be the markers times both call rates.
 
 A sample's projection is the mean, over its calls, of its standardised genotype times the marker's loading.
-Loadings are sums over the training samples, unless those would misplace some of the cohort's samples.
+Loadings are sums over the training samples, unless those would misplace some of the cohort's samples. A sum
+is scaled if its marker has unusually few or many training calls, so that later samples are placed well too.
 
 A marker has no loading if no training sample has it, or if too few have it to fit one. Its frequency is then
 NaN, and it does not count in any sample's mean. Counting it as a 0 would place samples too near to zero.
@@ -47,7 +48,7 @@ VERSION, _FIRST_ROUNDING = 2, 1e-6
 WITH_MISSING_CALLS = 3
 MARKING_FEW_CALLS = 4  # of `Pca`. Version 3 did not mark the samples that have too few calls
 FITTING_LOADINGS = 5  # of `Pca`. Version 4 did not test `MOST_MISPLACEMENT`
-# Of `Pca`. Version 5 took two samples that share no marker to be unrelated, and gave every marker a loading.
+# Of `Pca`. Version 5 took two samples that share no marker to be unrelated, and gave each marker a plain sum.
 SHARING_MARKERS = 6
 MOST_MISPLACEMENT = 0.05  # of a component's length, by which the training samples' projections may miss it
 MOST_MISPLACEMENT_OF_NOISE = 0.5  # of one that does not stand out, which they miss by the share missing
@@ -244,10 +245,15 @@ class Pca(Analysis, frozen=True, tag="pca"):
         misplaces = self.version >= FITTING_LOADINGS and _misplaces(genotypes, found, trains, rates)
         if training_calls is not None and not misplaces:
             misplaces = yield from _has_unusual_markers(calls, training_calls)
+        fits = np.ones(genotypes.markers, bool) if training_calls is None else _can_fit(training_calls)
+        better = None
         if misplaces and count > 1 + self.components:  # or a regression has too few samples
-            fits = np.ones(genotypes.markers, bool) if training_calls is None else _can_fit(training_calls)
-            fitting = self._fit(_only(fits, genotypes), frequencies[fits], found, trains)
-            loadings, scores, counted_calls = yield from at_markers(fits, fitting)
+            better = self._fit(_only(fits, genotypes), frequencies[fits], found, trains)
+        elif training_calls is not None and ((factors := _evening_factors(training_calls)) != 1).any():
+            evened = np.asarray(found.loadings * factors, np.float32).compress(fits, axis=1)
+            better = _with_projections(_only(fits, genotypes), frequencies[fits], evened)
+        if better:
+            loadings, scores, counted_calls = yield from at_markers(fits, better)
             by_marker = _with_unknown(_with_first(frequencies[fits], loadings), fits)
             calls = np.where(trains, calls, counted_calls)
         scores[:, trains] = found.vectors
@@ -272,8 +278,7 @@ class Pca(Analysis, frozen=True, tag="pca"):
         rates = yield from standardised.call_rates(genotypes)
         z = Standardised(genotypes, frequencies, fine=_has_few_calls(rates))
         loadings = yield from self._fitted_loadings(genotypes, z, found, trains, rates)
-        scores = yield from _projected(z, loadings, rates)
-        return loadings, scores, np.rint(rates * genotypes.markers).astype(np.int64)
+        return (yield from _with_projections(genotypes, frequencies, loadings))
 
     def _fitted_loadings(
         self, genotypes: Genotypes, z: Standardised, found: "_Found", trains: NDArray[np.bool_], rates: Matrix
@@ -521,6 +526,27 @@ def _can_fit(training_calls: NDArray[np.int64]) -> NDArray[np.bool_]:
     usual = int(ordered[np.searchsorted(2 * ordered.cumsum(), ordered.sum())])
     own, of_usual = training_calls * (usual + called_fit.RIDGE), usual * (training_calls + called_fit.RIDGE)
     return np.asarray(100 * (of_usual - own) <= round(100 * MOST_MISPLACEMENT) * of_usual)
+
+
+def _evening_factors(training_calls: NDArray[np.int64]) -> Matrix:
+    """What to multiply each summed loading by, so that no choice of markers can misplace a sample.
+
+    A summed loading is in proportion to its marker's training calls. Where those are within
+    `MOST_MISPLACEMENT` of their mean, the factor is 1. Every other loading is brought to that mean.
+    """
+    total, markers = int(training_calls.sum()), len(training_calls)
+    is_usual = 100 * np.abs(training_calls * markers - total) <= round(100 * MOST_MISPLACEMENT) * total
+    return np.where(is_usual, 1, total / (training_calls * markers))
+
+
+def _with_projections(
+    genotypes: Genotypes, frequencies: Vectors, loadings: Vectors
+) -> Steps[tuple[Vectors, Matrix, NDArray[np.int64]]]:
+    """Returns these loadings, with each sample's projection and its number of calls."""
+    rates = yield from standardised.call_rates(genotypes)
+    z = Standardised(genotypes, frequencies, fine=_has_few_calls(rates))
+    scores = yield from _projected(z, loadings, rates)
+    return loadings, scores, np.rint(rates * genotypes.markers).astype(np.int64)
 
 
 def _has_few_calls(rates: Matrix) -> bool:

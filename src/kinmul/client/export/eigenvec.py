@@ -12,6 +12,7 @@ from typing import Any, cast
 import msgspec
 import numpy as np
 
+from kinmul.analyses.review import too_few_to_place
 from kinmul.analyses.steps.interface import as_codes, from_packed_codes
 from kinmul.analyses.steps.pca import MOST_COMPONENTS, MOST_MISPLACEMENT, SHARING_MARKERS, Pca
 from kinmul.analyses.steps.standardised import folded, unfolded
@@ -73,9 +74,9 @@ class Loadings:
                 f"{cohort.name} has none of the markers that have a loading in {self.name}; compute the "
                 "components with training samples that have its markers",
             )
-        blank = ~loadings.any(axis=1)
-        if not (self.most_unmarked and blank.any()):
+        if not self.most_unmarked:
             return
+        blank = ~loadings.any(axis=1)
         missed, missed_blank = cohort.tally(np.where([counted, blank], 0, SKIPPED))[:, :, MISSED]
         calls, doubtful = counted.sum() - missed, np.minimum(blank.sum() - missed_blank, self.most_unmarked)
         for row in np.flatnonzero(doubtful > MOST_MISPLACEMENT * calls)[:1].tolist():
@@ -86,6 +87,18 @@ class Loadings:
                 f"{doubtful[row]:,} of the {calls[row]:,} calls of {cohort.labels.iid(row)} are at markers "
                 "that they may have lacked, so it could be placed too near to zero. Run `kinmul pca` again, "
                 "and project onto the new loadings",
+            )
+        # A plain sum is in proportion to its marker's training calls. At worst, a sample's markers have all
+        # the missing ones. A sample with too few calls to be placed at all is named as such.
+        markers, lacking = len(self.numbers), self.most_unmarked
+        may_shrink = (calls - lacking) * markers < (1 - MOST_MISPLACEMENT) * calls * (markers - lacking)
+        for row in np.flatnonzero(may_shrink & ~too_few_to_place(calls, held.markers))[:1].tolist():
+            raise Refused(
+                "bad-input",
+                f"{self.name} came from an earlier version of kinmul, whose loadings are too small at "
+                f"markers that many training samples lacked. {cohort.labels.iid(row)} has only "
+                f"{calls[row]:,} of the {markers:,} markers, so it could be placed too near to zero. Run "
+                "`kinmul pca` again, and project onto the new loadings",
             )
 
 

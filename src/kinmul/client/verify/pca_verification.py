@@ -125,12 +125,12 @@ def compare(path: Path, saved: Saved, source: Source, progress: Progress | None)
     vectors, values = scores[trains], saved.values * (2 if is_haploid(source.steps) else 1)
     require(np.allclose(vectors.T @ vectors, np.eye(len(values)), 0, TOLERANCE), "they are not orthonormal")
     require((np.diff(values) <= 0).all() and values[-1] > 0, "the eigenvalues are not in order")
-    loadings, are_fitted = matrix.loadings(vectors, values, marks=marks)
+    loadings, are_changed = matrix.loadings(vectors, values, marks=marks)
     is_marked_rightly = not counted[~known].any() and np.array_equal(has_loading, ~np.isnan(loadings[:, 0]))
     require(is_marked_rightly, "the wrong markers have loadings")
     require(_near(saved.loadings[known], np.nan_to_num(loadings)), "a loading or an eigenvalue is wrong")
     images = projected[trains] + matrix.correction(vectors) / values
-    if are_fitted or _has_few_calls(calls[trains], cohort.source):  # they magnify the loadings' rounding
+    if are_changed or _has_few_calls(calls[trains], cohort.source):  # they magnify the loadings' rounding
         images = matrix.times(vectors) / values
     rounding = _ROUNDING * values[0] / values if saved.version == 1 else _ROUNDING
     require(_near(images, vectors, rounding), "a component is no eigenvector")
@@ -233,7 +233,7 @@ class _Relationships:
         return np.asarray(self._projected(self.by_marker(vectors)) + self.correction(vectors))
 
     def loadings(self, vectors: Floats, values: Floats, *, marks: bool) -> tuple[Floats, bool]:
-        """As docs/pca.md defines them, and whether they are fitted. With `marks`, a marker may have NaN."""
+        """As docs/pca.md defines them, and whether any is no plain sum. With `marks`, some may be NaN."""
         cohort, count, summed = self._cohort, len(vectors), self.by_marker(vectors) / values
         noise = np.square(1 + np.sqrt(count * (np.square(vectors) / self._calls).sum(axis=0)))
         misses = np.linalg.norm(self._projected(summed) - vectors, axis=0)
@@ -241,7 +241,11 @@ class _Relationships:
         called = cohort.totals_among(self._trains)[0]
         misplaces = (misses > limits).any() or (marks and _has_unusual_markers(cohort, called))
         if not misplaces or count <= 1 + len(values):
-            return summed, False
+            unusual = marks & (20 * np.abs(called * len(called) - called.sum()) > called.sum())
+            if unusual.any():
+                summed[unusual] *= called.mean() / called[unusual, None]
+                summed[~_have_enough(called)] = np.nan
+            return summed, bool(unusual.any())
         basis, weights = (
             np.linalg.qr(np.column_stack([np.ones(count), vectors]))[0],
             np.zeros((len(self._trains), 1 + len(values))),
