@@ -159,6 +159,33 @@ async def test_a_frozen_reader_loses_its_place(monkeypatch):
                 await asyncio.sleep(0.1)
 
 
+@either
+async def test_a_slow_but_steady_reader_is_not_cut_off(config, monkeypatch):
+    monkeypatch.setattr(http, "STALLED_S", 1)
+    body = LARGE * 8  # more than the system's buffers take
+
+    async def huge(_):
+        return http.Reply(200, body)
+
+    async with serving(config, {("GET", "/"): huge}) as port:
+        connection = socket.socket()
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+        connection.connect(("127.0.0.1", port))
+        if config is not PLAIN:
+            connection = await asyncio.to_thread(tls.pool_context(config).wrap_socket, connection)
+        with connection, connection.makefile("rb") as reply:
+            signature = http.signature("key", "GET", "/")
+            connection.sendall(f"GET / HTTP/1.1\r\nHost: x\r\nAuthorization: {signature}\r\n\r\n".encode())
+            await asyncio.to_thread(list, iter(reply.readline, b"\r\n"))
+            parts = []
+            for _ in range(100):  # under half a slice, in at least three times `STALLED_S`
+                parts.append(await asyncio.to_thread(reply.read, 4096))
+                await asyncio.sleep(0.03)
+            parts.append(await asyncio.to_thread(reply.read, len(body) - 100 * 4096))
+    is_whole = b"".join(parts) == body
+    assert is_whole
+
+
 COUNTER = """
 import asyncio, itertools, sys, msgspec, uvloop
 from kinmul.config import Config

@@ -5,7 +5,8 @@ import contextlib
 import hmac
 import socket
 import ssl
-from collections.abc import Awaitable, Callable, Mapping
+import struct
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from functools import cached_property, partial
 from http import HTTPStatus
 from typing import NamedTuple
@@ -24,9 +25,10 @@ Bytes = bytes | bytearray | memoryview
 MAX_ASKING, MAX_ASKING_ONE_PEER = 512, 16
 MAX_SERVING = 512  # a reply holds no copy of its body, so this many hold at most 512 slices in buffers
 SLICE = 1 << 20
-STALLED_S = 30.0  # a reader that takes no slice for this long loses its connection
+STALLED_S = 30.0  # a reader that takes no byte for this long loses its connection
 IDLE_S = 120.0  # a server keeps connections twice as long, so that it is the client that closes them
-_ESTABLISHED = b"\x01"  # the first byte of Linux's TCP_INFO is the connection's state
+_TCP_INFO = struct.Struct("=B119xQ")  # of Linux: the connection's state, and the bytes acknowledged
+_ESTABLISHED = 1
 
 
 class Reply(NamedTuple):
@@ -103,10 +105,18 @@ def _client_waits(request: web.Request) -> bool:
 
     A server that was frozen reads the requests that piled up before it learns that their clients have gone.
     """
+    state, _ = _tcp_info(request)
+    return state == _ESTABLISHED
+
+
+def _tcp_info(request: web.Request) -> tuple[int, int]:
+    """The connection's state, and how many bytes its other end has acknowledged. Zeros once it is closed."""
     with contextlib.suppress(OSError):
         if connection := request.get_extra_info("socket"):
-            return bool(connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1) == _ESTABLISHED)
-    return False
+            return _TCP_INFO.unpack(
+                connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+            )
+    return 0, 0
 
 
 async def receive(request: web.Request, stalled_s: float = STALLED_S) -> bytes:
@@ -129,13 +139,37 @@ async def send(request: web.Request, reply: Reply) -> web.StreamResponse:
     response.content_length = len(body)
     try:
         await response.prepare(request)
-        for at in range(0, len(body), SLICE):
-            async with asyncio.timeout(STALLED_S):
+        async with _while_reader_takes_bytes(request):
+            for at in range(0, len(body), SLICE):
                 await response.write(body[at : at + SLICE])
     except (TimeoutError, ConnectionError):
         if request.transport:
             request.transport.abort()
     return response
+
+
+@contextlib.asynccontextmanager
+async def _while_reader_takes_bytes(request: web.Request) -> AsyncIterator[None]:
+    """Raises `TimeoutError` once the reader has acknowledged nothing for `STALLED_S`.
+
+    Our own writes cannot show that: the buffers hold megabytes, and accept more only when much has left.
+    """
+    loop = asyncio.get_running_loop()
+    timer: asyncio.TimerHandle
+
+    def look(before: int) -> None:
+        nonlocal timer
+        _, taken = _tcp_info(request)
+        if taken > before and not limit.expired():
+            limit.reschedule(loop.time() + STALLED_S)
+        timer = loop.call_later(STALLED_S / 10, look, taken)
+
+    async with asyncio.timeout(STALLED_S) as limit:
+        timer = loop.call_later(STALLED_S / 10, look, 0)
+        try:
+            yield
+        finally:
+            timer.cancel()
 
 
 class _AbortedOnClose(ResponseHandler):

@@ -57,6 +57,10 @@ class Busy(Unreachable):
     """The server kept the request waiting behind others that it served. That restarts the timeout."""
 
 
+class Withdrawn(TryAgain):
+    """The attempt made way for a better one of the same request. Nothing failed, so nothing is retried."""
+
+
 class Budget:
     """A token bucket. Threads share it without a lock, since a lost update miscounts only one token."""
 
@@ -350,6 +354,9 @@ class _Request:
         """Notes how an attempt has ended. True if that ends the request too."""
         newest = attempt is self.running[-1]
         self.running.remove(attempt)
+        if isinstance(error, Withdrawn):
+            self._ready_at[attempt.slot] = 0
+            return False
         if isinstance(error, TryAgain):
             self._failure = error if newest else self._failure
             self._failed(attempt, error)

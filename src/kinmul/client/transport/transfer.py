@@ -7,13 +7,13 @@ import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 import httpx
 
 from kinmul.client.transport.service import ServiceConnection, address, translating
 from kinmul.data import chunks
-from kinmul.net.policy import Attempt, TryAgain
+from kinmul.net.policy import Attempt, TryAgain, Withdrawn
 from kinmul.protocol import models
 
 T = TypeVar("T")
@@ -24,6 +24,7 @@ Progress = Callable[[int, int], None]  # told how many of how many are done
 STREAMS = 16  # a stream idles for a round trip and the store's own delay before each chunk
 _RESTARTED = b"has restarted"  # which ends all URLs of a gateway
 PART = 1 << 18  # bytes, after each of which a transfer reports progress and asks if it is still wanted
+LAP_S = 1.0  # for which two attempts at the same bytes are compared
 
 # httpx logs every URL, and a signed one opens a chunk to whoever reads the log.
 logging.getLogger("httpx").addFilter(lambda record: "signature=" not in record.getMessage().lower())
@@ -90,6 +91,43 @@ class Streams:
                 self._changed.notify_all()
 
 
+class _Standing(NamedTuple):
+    time: float
+    own: int  # the bytes that an attempt has received
+    leader: int  # the most that any has
+
+
+class Race:
+    """The attempts of one request, which all fetch the same bytes.
+
+    A backup helps if the gateway is slow. If the reader's own link is slow, the backup only takes a share of
+    that. So an attempt withdraws if it is behind another, and was not twice as fast during the last lap.
+    """
+
+    def __init__(self) -> None:
+        self._received: dict[int, int] = {}  # by slot, the bytes of each attempt that is under way
+
+    def run(self, parts: Iterable[bytes], attempt: Attempt) -> Iterator[bytes]:
+        """Passes on an attempt's parts for as long as they are wanted."""
+        received, lap = 0, None
+        try:
+            for part in parts:
+                if attempt.abandoned:
+                    raise TryAgain("another attempt was faster")
+                yield part
+                attempt.progress()
+                received += len(part)
+                self._received[attempt.slot] = received
+                now = _Standing(attempt.heard_at, received, max(self._received.copy().values()))
+                lap = lap or now
+                if now.time >= lap.time + LAP_S:
+                    if now.own < now.leader and now.own - lap.own < 2 * (now.leader - lap.leader):
+                        raise Withdrawn
+                    lap = now
+        finally:
+            self._received.pop(attempt.slot, None)
+
+
 class Transfer:
     """Fetches from the gateways. `path` signs the URLs of a single tile."""
 
@@ -139,13 +177,13 @@ class Transfer:
 
     def _request(self, urls: list[str], judge: Callable[[int, bytes], T], authority: str = "") -> T:
         connections = self._service.connections
-        http, broken = connections.trusting(authority), []
+        http, broken, race = connections.trusting(authority), [], Race()
         # On a slow link or a busy store, every request takes long.
         timeout_s = self._service.timeout_s + 4 * connections.chunks.hedge_delay_s
 
         def send(attempt: Attempt) -> T:
             try:
-                return judge(*_exchange(http, urls[attempt.slot % len(urls)], attempt, timeout_s))
+                return judge(*_exchange(http, urls[attempt.slot % len(urls)], attempt, timeout_s, race))
             except _Broken as fault:
                 broken.append(fault)
                 if len(broken) >= min(2, len(urls)):
@@ -162,11 +200,13 @@ class Transfer:
             )
 
 
-def _exchange(http: httpx.Client, url: str, attempt: Attempt, timeout_s: float) -> tuple[int, bytes]:
+def _exchange(
+    http: httpx.Client, url: str, attempt: Attempt, timeout_s: float, race: Race
+) -> tuple[int, bytes]:
     """The status and body of one request."""
     with translating(url), http.stream("GET", url, timeout=timeout_s) as reply:
         try:
-            body = b"".join(_watched(reply.iter_bytes(), attempt))
+            body = b"".join(race.run(reply.iter_bytes(), attempt))
         except httpx.RemoteProtocolError:
             raise _Broken("is cut short") from None
     return reply.status_code, body
@@ -174,11 +214,3 @@ def _exchange(http: httpx.Client, url: str, attempt: Attempt, timeout_s: float) 
 
 def _text(body: bytes) -> str:
     return body.decode(errors="replace")
-
-
-def _watched(parts: Iterable[bytes], attempt: Attempt) -> Iterator[bytes]:
-    for part in parts:
-        if attempt.abandoned:
-            raise TryAgain("another attempt was faster")
-        yield part
-        attempt.progress()
