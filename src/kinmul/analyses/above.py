@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.analyses.interface import ExactTile, Reducer
+from kinmul.analyses.sampling import Criterion
 from kinmul.analyses.table import UNSCALED, TableReducer
 from kinmul.arithmetic.kernel.operand import DOSAGE, GenotypeCoding
 from kinmul.errors import Refused
@@ -39,9 +40,15 @@ class AboveReducer(Reducer, frozen=True, tag="above"):
     def codings(self, *, has_missing: bool) -> Sequence[tuple[GenotypeCoding, GenotypeCoding]]:
         return [(DOSAGE, DOSAGE)]
 
+    def criterion(self) -> Criterion | None:
+        products = np.outer(DOSAGE, DOSAGE)
+        return Criterion(DOSAGE, products, products * 1.0, self.least_entry) if self.least_entry > 0 else None
+
     def reduce(self, tile: ExactTile) -> NDArray[np.void]:
         """ENTRY records, ordered by row and then column."""
-        if tile.large is None:
+        if tile.recounted is not None:
+            rows, columns, values = tile.recounted[tile.recounted[:, 2] >= self.least_entry].T
+        elif tile.large is None:
             [entries] = tile.unpadded
             reaching = np.flatnonzero(entries.max(axis=1) >= self.least_entry)  # a pass that writes nothing
             nth, columns = np.divmod(np.flatnonzero(entries[reaching] >= self.least_entry), len(tile.columns))

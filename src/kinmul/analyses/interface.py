@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 
 from kinmul.analyses import storage
 from kinmul.analyses.centring import Centring
+from kinmul.analyses.sampling import Criterion
 from kinmul.analyses.terms import Counts, RealTerms, Rounding
 from kinmul.arithmetic.kernel.operand import Entries, GenotypeCoding
 from kinmul.errors import Refused
@@ -104,6 +105,10 @@ class Reducer(msgspec.Struct, frozen=True, tag_field="kind"):
     def screens(self, markers: int, missing_share: float) -> bool:
         """Whether a new plan should code only the first of those products. See `screen.py`."""
         return False
+
+    def criterion(self) -> Criterion | None:
+        """What every kept pair meets, if a part of the markers may rule out the others. See `sampling.py`."""
+        return None
 
     def recount_price(self, markers: int, missing_share: float) -> float:
         """What the maker and the checker each spend on a tile beyond its products, in plain products."""

@@ -18,7 +18,16 @@ from numpy.typing import NDArray
 
 from kinmul.analyses import screen, storage
 from kinmul.analyses.interface import ExactTile, Reducer
-from kinmul.arithmetic.kernel.operand import CALLED, CENTRED, DOSAGE, HETEROZYGOUS, GenotypeCoding
+from kinmul.analyses.sampling import Criterion
+from kinmul.arithmetic.kernel.operand import (
+    CALLED,
+    CENTRED,
+    DOSAGE,
+    HETEROZYGOUS,
+    KING,
+    KING_PARTS,
+    GenotypeCoding,
+)
 
 # `row` and `column` number the samples in their whole cohorts. The rest are counts of markers, over those
 # called in both samples.
@@ -75,6 +84,16 @@ class KinshipReducer(Reducer, frozen=True, tag="kinship"):
 
     def screens(self, markers: int, missing_share: float) -> bool:
         return screen.pays(self.minimum, markers, missing_share)
+
+    def criterion(self) -> Criterion | None:
+        """With S = HETHET − 2·IBS0, the distance is het₁ + het₂ − 2S. A kept pair's is at most
+        (2 − 4t)·min(het), and so its S is at least t·(het₁ + het₂). Lowering t covers the kinship's rounding.
+        """
+        if self.minimum is None or self.minimum <= 0:
+            return None
+        scores = np.sum([factor * np.outer(left, right) for factor, left, right in KING_PARTS], axis=0)
+        shared_hets = np.outer(HETEROZYGOUS, CALLED) + np.outer(CALLED, HETEROZYGOUS)
+        return Criterion(KING, scores, scores - (min(self.minimum, 0.5) - 2.0**-40) * shared_hets)
 
     def reduce(self, tile: ExactTile) -> NDArray[np.void]:
         """PAIR records, ordered by row and then column."""

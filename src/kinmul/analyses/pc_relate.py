@@ -48,6 +48,9 @@ class PcRelate(KinshipReducer, frozen=True, tag="pc-relate"):
         room = self.least_kinship - 1 / math.sqrt(markers)
         return ALL_PAIRS if room <= 0 else SECOND_SCREEN * (room < 0.7 * missing_share)
 
+    def criterion(self) -> None:
+        """KING's does not hold for this kinship."""
+
     def codings(self, *, has_missing: bool) -> Sequence[tuple[GenotypeCoding, GenotypeCoding]]:
         return [(CENTRED, CENTRED)]
 

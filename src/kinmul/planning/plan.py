@@ -21,6 +21,7 @@ import numpy as np
 from kinmul.analyses.chips import Rescaled
 from kinmul.analyses.grm import GrmReducer
 from kinmul.analyses.kinds import AnyReducer
+from kinmul.analyses.sampling import Sampling
 from kinmul.analyses.steps.interface import Analysis
 from kinmul.analyses.steps.pca import Pca
 from kinmul.analyses.table import TableReducer
@@ -34,6 +35,7 @@ TABLE_ROWS = 512  # the kernel is fastest on multiples of this, from twice it up
 MOST_LOOKED_UP, SMALLEST_PANEL = 2048, 32 << 20  # samples, and bytes
 SPAN_MARKERS = 257 * 256  # an odd number of cache lines, so that rows do not all meet in one set
 SCREEN = -1  # as a product's `limb`: each marker has its weight from `analyses/grm_screen.py`
+SAMPLED = -2  # likewise: only the markers that `analyses/sampling.py` draws count, each with its weight
 
 
 def is_lookup(few: int, many: int, markers: int) -> bool:
@@ -108,6 +110,7 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
     centred_by: str | None = None  # if it centres instead: the digest of the markers' counts
     counts_checksum: int | None = None  # in either case: what the workers' checksums of those add up to
     rescaled: Rescaled | None = None  # in VanRaden's matrix, if any samples' entries are
+    sampling: Sampling | None = None  # if a part of the markers is to rule out most pairs
     scheme: Scheme = "polynomial"
     p: int | None = None
     q: int | None = None
@@ -127,6 +130,7 @@ class Earlier(msgspec.Struct, frozen=True, kw_only=True):
     same_code: bool  # so each of its segments is still the work of one point
     same_lists: bool  # its tiles are to the byte what this plan would make, and not only in their pairs
     saves_s: float  # it is worth waiting so long until the store has it
+    sampled: bool | msgspec.UnsetType = msgspec.UNSET  # some of its tiles come from a sampled screen
 
 
 @dataclass(frozen=True)
@@ -163,6 +167,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     splits_markers: bool | msgspec.UnsetType = msgspec.UNSET
     # PC-Relate's model of ancestry. It is the job's second cohort in the ledger, and `b` is then `a`.
     model: CohortFacts | msgspec.UnsetType = msgspec.UNSET
+    sampling: Sampling | msgspec.UnsetType = msgspec.UNSET  # as in `Request`
 
     def __post_init__(self) -> None:
         if self.scheme == "uncoded" and self.stripe_bands != (1, 1):  # as commit 3f03ce4 planned it
@@ -186,6 +191,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     def protocol(self) -> int:
         """The least that a node must speak to take part."""
         has_grown = self.a.earlier or self.b.earlier or self.earlier or any(self.reducer.newcomers)
+        if self.is_sampled:
+            return 20
         if isinstance(self.reducer, GrmReducer | Pca) and self.reducer.haploid:
             return 20
         if isinstance(self.reducer, GrmReducer) and self.reducer.reviews_missing:
@@ -295,7 +302,23 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, dict=True):
         """That a tile may hold."""
         if self.rounding and self.rounding.screen:
             return 1 + len(self.rounding.bounds) + self.has_missing
-        return max(len(self.products), len(self.reducer.codings(has_missing=self.has_missing)))
+        full = len(self.reducer.codings(has_missing=self.has_missing))
+        return 1 + full if self.sampling else max(len(self.products), full)
+
+    @property
+    def product_counts(self) -> set[int]:
+        """How many a tile may hold. After a sampled product that left too many pairs come the usual ones."""
+        return {len(self.products), self.most_products, 2 if self.sampling else self.most_products}
+
+    @property
+    def is_sampled(self) -> bool:
+        """Whether any of its tiles, its own or adopted, comes from a sampled screen."""
+        return bool(self.sampling or (self.earlier and self.earlier.sampled))
+
+    @property
+    def least_entry(self) -> int:
+        """The reducer's, if the coded product has the table's own entries."""
+        return 0 if self.sampling else self.reducer.least_entry
 
     @property
     def screened(self) -> bool:

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 MOST_ROWS = 1024  # on either side of one call
 LARGEST_GROUP = 4  # rows times blocks
 WEIGHED = 512  # markers in a run that has one weight, as in c/kernel.h
+REORDERED = 256  # markers that c/bits/reorder.h copies at once, or a multiple of that
 SHORT_SIDE = 96  # under this, other forms win on any genotypes
 COMMON_DENSITIES = 0.37, 0.09  # of ONES and TWOS, if allele frequencies are uniform from 0.05 to 0.95
 _COUNTER = 0.012  # a list's counter takes as long as if the list had this share of the markers more
@@ -19,6 +20,13 @@ def by_weight(weights: NDArray[np.int32]) -> tuple[NDArray[np.int32], NDArray[np
     ordered, (levels, counts) = np.argsort(weights), np.unique(weights, return_counts=True)
     order = np.insert(ordered, np.repeat(np.cumsum(counts), -counts % WEIGHED), -1)
     return order.astype(np.int32), np.repeat(levels, -(-counts // WEIGHED)).astype(np.int32)
+
+
+def equal_runs(levels: NDArray[np.int32]) -> list[tuple[int, range]]:
+    """Each weight with its markers, from the runs' weights in ascending order."""
+    weights, firsts, counts = np.unique(levels, return_index=True, return_counts=True)
+    spans = zip(weights.tolist(), WEIGHED * firsts, WEIGHED * (firsts + counts), strict=True)
+    return [(weight, range(start, end)) for weight, start, end in spans]
 
 
 @dataclass(frozen=True)

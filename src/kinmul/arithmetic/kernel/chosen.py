@@ -33,6 +33,15 @@ class Kernel(Protocol):
         stop: Stop | None = None,
         prefer: Form | None = None,
     ) -> NDArray[np.int64]: ...
+    def reorder(self, rows: Rows, start: int, end: int, order: NDArray[np.int32]) -> Packed: ...
+    def product_of_runs(
+        self,
+        left: Share,
+        right: Share,
+        levels: NDArray[np.int32],
+        stop: Stop | None = None,
+        prefer: Form | None = None,
+    ) -> NDArray[np.int32]: ...
     def sum_terms(
         self, left: Rows, right: Sequence[Rows], terms: Sequence[Terms], stop: Stop | None = None
     ) -> NDArray[np.int64]: ...
@@ -60,5 +69,9 @@ def choose() -> Kernel:
 
 _chosen = choose()
 name, product, sum_terms, count_codes = _chosen.name, _chosen.product, _chosen.sum_terms, _chosen.count_codes
-weighted_product = _chosen.weighted_product
+weighted_product, product_of_runs, reorder = (
+    _chosen.weighted_product,
+    _chosen.product_of_runs,
+    _chosen.reorder,
+)
 invert, combine, recombine, reduce = _chosen.invert, _chosen.combine, _chosen.recombine, _chosen.reduce

@@ -114,25 +114,40 @@ class Native:
             end -= end % 4 * (end < len(weights))
             order, levels = bits.by_weight(weights[start:end])
             a, b = (
-                replace(share, blocks=[self._reorder(block, start, end, order) for block in share.blocks])
+                replace(share, blocks=[self._reordered(block, start, end, order) for block in share.blocks])
                 for share in (left, right)
             )
-            ways = self._by_bits(a, b, len(order), WIDE), *self._by_amx(a, b, len(order), WIDE)
-            way = min(ways, key=lambda way: (way.how.form is not prefer, way.price))
-            total += signed(self._multiply(way, a, b, len(order), stop, levels))
+            total += self.product_of_runs(a, b, levels, stop, prefer)
             start = end
             del a, b  # or they would still be held while the next are made
         return total
 
-    def _reorder(self, block: Rows, start: int, end: int, order: NDArray[np.int32]) -> Rows:
-        """A copy of the markers from `start` to `end`, in this order."""
-        filled = _unpadded(block)
-        rows = AddressedRows([some_markers(block, start, end)], end - start)
-        out = np.empty((height(filled), len(order) // 4), np.uint8)
+    def product_of_runs(
+        self,
+        left: Share,
+        right: Share,
+        levels: NDArray[np.int32],
+        stop: Stop | None = None,
+        prefer: Form | None = None,
+    ) -> NDArray[np.int32]:
+        markers = bits.WEIGHED * len(levels)
+        ways = [self._by_bits(left, right, markers, WIDE)]
+        ways += () if is_king(left, right) else self._by_amx(left, right, markers, WIDE)
+        way = min(ways, key=lambda way: (way.how.form is not prefer, way.price))
+        return signed(self._multiply(way, left, right, markers, stop, levels))
+
+    def reorder(self, rows: Rows, start: int, end: int, order: NDArray[np.int32]) -> Packed:
+        addressed = AddressedRows([some_markers(rows, start, end)], end - start)
+        out = np.empty((height(_unpadded(rows)), len(order) // 4), np.uint8)
         with library.scratch() as scratch:
-            share = rows.share(0, len(out), 1, np.empty((0, 0), np.uint8), DOSAGE)
+            share = addressed.share(0, len(out), 1, np.empty((0, 0), np.uint8), DOSAGE)
             library.call(self.path, "reorder", share, order, len(order), out, scratch)
-        return [out, height(block) - len(out)]
+        return out
+
+    def _reordered(self, block: Rows, start: int, end: int, order: NDArray[np.int32]) -> Rows:
+        """With its rows of padding."""
+        copy = self.reorder(block, start, end, order)
+        return [copy, height(block) - len(copy)]
 
     def sum_terms(
         self, left: Rows, right: Sequence[Rows], terms: Sequence[Terms], stop: Stop | None = None

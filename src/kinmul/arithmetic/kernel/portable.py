@@ -7,6 +7,7 @@ from dataclasses import replace
 import numpy as np
 from numpy.typing import NDArray
 
+from kinmul.arithmetic.kernel.bits import equal_runs
 from kinmul.arithmetic.kernel.forms import Form
 from kinmul.arithmetic.kernel.operand import (
     KING_PARTS,
@@ -22,6 +23,8 @@ from kinmul.arithmetic.kernel.operand import (
     height,
     is_king,
     residue_type,
+    signed,
+    some_markers,
     term_reach,
     weighted_reach,
 )
@@ -83,6 +86,33 @@ def weighted_product(
         span = slice(start // 4, (start + len(some) + 3) // 4)
         a, b = (_encode(share, span, WIDE)[:, : len(some)] for share in (left, right))
         total += (a * some @ b.T).astype(np.int64)
+    return total
+
+
+def reorder(rows: Rows, start: int, end: int, order: NDArray[np.int32]) -> Packed:
+    """A copy of the markers from `start` to `end` in this order, where -1 stands for a missing call.
+
+    `start` is a multiple of four, and the order's length one of REORDERED. Rows of padding are left out.
+    """
+    copies: list[NDArray[np.integer]] = [np.empty((0, len(order) // 4), np.uint8)]
+    for part in some_markers(rows, start, end):
+        if not isinstance(part, int):
+            codes = part[:, order >> 2] >> (order % 4 * 2).astype(np.uint8) & 3 | (order < 0) * np.uint8(3)
+            copies.append(codes[:, ::4] | codes[:, 1::4] << 2 | codes[:, 2::4] << 4 | codes[:, 3::4] << 6)
+    return np.concatenate(copies).astype(np.uint8, copy=False)
+
+
+def product_of_runs(
+    left: Share, right: Share, levels: NDArray[np.int32], stop: Stop | None = None, prefer: Form | None = None
+) -> NDArray[np.int32]:
+    """As `weighted_product`, where each run of WEIGHED markers has one weight. Entries must be under 2³⁰."""
+    total = np.zeros((left.height, right.height), np.int32)
+    for level, markers in equal_runs(levels):
+        a, b = (
+            replace(share, blocks=[some_markers(each, markers.start, markers.stop) for each in share.blocks])
+            for share in (left, right)
+        )
+        total += level * signed(product(a, b, len(markers), WIDE, stop))
     return total
 
 

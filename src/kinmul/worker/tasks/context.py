@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.analyses.centring import Centring
+from kinmul.analyses.sampling import Classes
 from kinmul.check.codings import Coding
 from kinmul.check.freivalds import Sketch
 from kinmul.data.chunks import digest
@@ -102,6 +103,8 @@ class JobContext:
         self.totalling: dict[tuple[str, range], asyncio.Lock] = defaultdict(asyncio.Lock)
         self.counting = asyncio.Lock()  # so that lost counts of the markers are made again only once
         self.marker_counts = b""  # once they are tested
+        self.classifying = asyncio.Lock()
+        self.classes: Classes | None = None  # of the markers, for a sampled screen
         self.awaited: dict[int, Awaited] = {}  # by tile, from its check's preparation until its test
         self._sides: list[Input] = []
 
