@@ -94,6 +94,8 @@ def _expand(plan: Plan, packed: memoryview) -> Products:
     size = math.prod(plan.tile_shape) * plan.entry_type.itemsize
     if not any(storage.holds(packed, count * size) for count in (len(plan.products), plan.most_products)):
         raise ValueError("it has another size")
+    if plan.reducer.stores_product:
+        return [storage.expand_tile(packed, plan.tile_shape)]
     return list(np.frombuffer(storage.expand(packed), plan.entry_type).reshape(-1, *plan.tile_shape))
 
 
