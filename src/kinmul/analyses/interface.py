@@ -110,6 +110,10 @@ class Reducer(msgspec.Struct, frozen=True, tag_field="kind"):
         """What every kept pair meets, if a part of the markers may rule out the others. See `sampling.py`."""
         return None
 
+    def least_share(self, markers: int) -> float:
+        """The least share of the markers that a sampled screen can hope to need, whatever the genotypes."""
+        return 0
+
     def recount_price(self, markers: int, missing_share: float) -> float:
         """What the maker and the checker each spend on a tile beyond its products, in plain products."""
         return 0

@@ -95,6 +95,10 @@ class KinshipReducer(Reducer, frozen=True, tag="kinship"):
         shared_hets = np.outer(HETEROZYGOUS, CALLED) + np.outer(CALLED, HETEROZYGOUS)
         return Criterion(KING, scores, scores - (min(self.minimum, 0.5) - 2.0**-40) * shared_hets)
 
+    def least_share(self, markers: int) -> float:
+        """As measured on common variants: a quarter of 175,000 at the third degree."""
+        return 1 / (1 + (self.minimum or 0) ** 2 * markers / 110)
+
     def reduce(self, tile: ExactTile) -> NDArray[np.void]:
         """PAIR records, ordered by row and then column."""
         if tile.recounted is not None:

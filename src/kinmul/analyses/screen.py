@@ -15,7 +15,7 @@ from kinmul.analyses.interface import ExactTile
 
 _STEP = 1 << 16  # entries at a time, so that the temporaries stay in the cache
 # Two machines recount a pair in about the time that the other products take for so many entries.
-_ENTRIES_PER_RECOUNT = 64
+ENTRIES_PER_RECOUNT = 64
 
 
 def pays(minimum: float | None, markers: int, missing_share: float) -> bool:
@@ -29,7 +29,7 @@ def pays(minimum: float | None, markers: int, missing_share: float) -> bool:
 def most_survivors(tile: ExactTile) -> int:
     """Beyond this the other products are quicker. They also pay for each row, which counts in a thin tile."""
     height, width = len(tile.rows), len(tile.columns)
-    return height * width // _ENTRIES_PER_RECOUNT + 2 * (height + width)
+    return height * width // ENTRIES_PER_RECOUNT + 2 * (height + width)
 
 
 def survivors(

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 from kinmul.arithmetic.kernel import residue_type
 from kinmul.data.chunks import row_bytes
-from kinmul.planning.plan import SCREEN, Plan
+from kinmul.planning.plan import SAMPLED, SCREEN, Plan
 from kinmul.planning.pool import VNNI, WorkerView
 
 # In raw multiply-adds, so that they scale with the worker's kernel.
@@ -21,6 +21,8 @@ UNPACK = 50.0  # an entry of a share, each time it is laid out for the kernel
 ENCODE = 70.0  # a genotype that goes into a coded share
 MARKER_TERMS = 150_000.0  # for each marker of a task with terms: to make them, or to check by them
 SKETCH = 50.0  # a genotype of a block that is checked
+GATHER = 200.0  # a genotype of a block with a sampled screen: to add its margin, and copy it if drawn
+RECOUNT = 30.0  # a marker of a pair that survives that screen
 COMBINE = 18.0  # a term of an interpolation
 PANEL = 256  # the kernel pads a product's longer side to a multiple of this
 # In seconds of one core.
@@ -104,10 +106,13 @@ class Capacity:
 
 def raw_products(plan: Plan) -> float:
     """How many ordinary products take as long as all of a tile's."""
-    return sum({None: 1, SCREEN: WEIGHTED}.get(product.limb, TERMS) for product in plan.products)
+    return sum({None: 1, SAMPLED: 1, SCREEN: WEIGHTED}.get(product.limb, TERMS) for product in plan.products)
 
 
 def recount_price(plan: Plan) -> float:
+    """What a tile's maker and checker each spend beyond its coded products, in products of all markers."""
+    if plan.sampling:  # a tile with too many survivors takes the full products
+        return min(RECOUNT * plan.sampling.survivors, plan.most_products / 2)
     return plan.reducer.recount_price(plan.markers, plan.a.missing / plan.a.samples / plan.markers)
 
 
@@ -118,7 +123,9 @@ def unit_price(plan: Plan, point: int, byte_price: float = BYTES) -> float:
         return min(left * right, max(2.0, plan.relative_price(point))) * raw_products(plan)
     one_raw = min(left, right) == 1
     return sum(
-        min(left * right, _residue_price(one_raw, prime, byte_price)) if each.limb is None else left * TERMS
+        min(left * right, _residue_price(one_raw, prime, byte_price))
+        if each.limb in (None, SAMPLED)
+        else left * TERMS
         for each, prime in plan.layers
     )
 
@@ -164,13 +171,17 @@ def timing(plan: Plan, pool: Sequence[WorkerView]) -> Timing:
 
 def timing_for(plan: Plan, capacity: Capacity, discount: float = 1) -> Timing:
     entries, link = math.prod(plan.tile_shape) * len(plan.products), capacity.link_bytes_s
-    work = math.prod(plan.reply_shape) * plan.markers * price(plan, 0, capacity.byte_price)
-    making_s, checking_s = (SELECT_S, SELECT_S) if plan.reducer.least_entry > 0 else (MAKE_S, CHECK_S)
+    work = math.prod(plan.reply_shape) * plan.multiplied_markers * price(plan, 0, capacity.byte_price)
+    making_s, checking_s = (
+        (SELECT_S, SELECT_S) if plan.least_entry > 0 or plan.sampling else (MAKE_S, CHECK_S)
+    )
     product_s = discount * work / capacity.core_rate + TASK_S + plan.systematic * entries * making_s
     check_s = entries * (checking_s + ENTRY_BYTES / link) + TASK_S
     recount_s = recount_price(plan) * math.prod(plan.tile_shape) * plan.markers / capacity.core_rate
     product_s, check_s = product_s + recount_s * plan.systematic, check_s + recount_s
-    if plan.splits_markers:  # rows are read from the disk, and no sketch is kept for the next tile
+    if (
+        plan.splits_markers and not plan.sampling
+    ):  # rows are read from the disk, and no sketch is kept for the next tile
         rows_s = sum(plan.tile_shape) * plan.markers / capacity.core_rate
         sketches = len(plan.products) + 2 * bool(plan.rounding)
         product_s, check_s = product_s + UNPACK * rows_s, check_s + sketches * (UNPACK + SKETCH) * rows_s
@@ -245,13 +256,16 @@ def predict(plan: Plan, capacity: Capacity, *, discounted: bool = False) -> Fore
     elif plan.scheme == "replicated":
         parity_s = last_wave * times.product_s
     sketch_s = region_rows(plan) * plan.markers * len(plan.products) * SKETCH / capacity.core_rate
-    checks_s = tiles_each * times.check_s + checkers * sketch_s
+    gather_s = bool(plan.sampling) * region_rows(plan) * plan.markers * GATHER / capacity.core_rate
+    checks_s = tiles_each * times.check_s + checkers * (sketch_s + gather_s)
     products = tiles_each if plan.systematic else stripes * plan.needed
-    cpu_s = products * times.product_s + parity_s + checks_s
+    makers = (plan.p + plan.q) / 2 if plan.systematic and plan.needed > 1 else plan.workers  # of each row
+    cpu_s = products * times.product_s + parity_s + checks_s + makers * gather_s
     crowding = plan.slots * threads / capacity.cores_for(plan.slots)
     waves = math.ceil((products / plan.workers if plan.systematic else last_wave) / threads)
     checking_s = checks_s / checkers / threads
     making_s = waves * times.product_s + checking_s * (checkers == plan.workers)  # its checks go first
+    making_s += gather_s / min(plan.p, plan.q) / threads
     busy_s = crowding * max(cpu_s / (plan.workers * threads), making_s, checking_s)
     busy_s = max(busy_s, owner_s(plan, stripes, last_wave, threads, times.product_s / threads))
     fetched = region_rows(plan) * row_bytes(plan.markers) * COMPRESSED
@@ -260,7 +274,7 @@ def predict(plan: Plan, capacity: Capacity, *, discounted: bool = False) -> Fore
     entries = tiles * math.prod(plan.tile_shape)
     readers = spares + (plan.p + plan.q) / 2 if plan.systematic else plan.workers
     moved = plan.groups * readers * fetched + entries * (ENTRY_BYTES + (not plan.systematic) * 4)
-    work = int(entries * plan.markers * raw_products(plan))
+    work = int(entries * plan.multiplied_markers * raw_products(plan))
     cpu_s = plan.groups * cpu_s + plan.slots * TASK_S + COLD_SHARE * moved / capacity.link_bytes_s
     table_bytes = plan.reducer.expected_bytes(plan.a.samples, plan.b.samples)
     cold_s = seconds + COLD_FETCHES * fetched / capacity.link_bytes_s

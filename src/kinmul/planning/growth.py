@@ -38,6 +38,7 @@ def adopting(fresh: Plan, job: str, old: Plan, same: tuple[int, int], capacity: 
         same_code=old.systematic and old.stripe_bands == fresh.stripe_bands,
         same_lists=old.reducer == fresh.reducer,
         saves_s=round(whole.seconds),
+        sampled=old.is_sampled or UNSET,
     )
     plan = replace(fresh, block_shape=old.tile_shape, earlier=earlier)
     fits = costs.tile_count(plan) <= most_tiles(plan) and has_room(plan, capacity.least_memory_bytes)

@@ -85,6 +85,7 @@ def _grid_cuts(draft: Plan, capacity: Capacity, budget: MemoryBudget) -> Iterato
     if draft.symmetric:
         shapes = [(side, side) for side in heights]
     passes = max(costs.raw_products(draft), costs.TERMS * bool(draft.rounding))  # a screen may not suffice
+    passes *= draft.multiplied_markers / draft.markers
     is_wide = draft.markers > MANY_MARKERS
     quick = (
         (LONGEST_WIDE_TASK_S if is_wide else LONGEST_TASK_S)

@@ -88,8 +88,16 @@ def tile_task_bytes(plan: Plan, *, only_checks: bool = False) -> int:
         made += _rows_bytes(plan, sum(plan.tile_shape) if plan.screened else max(plan.tile_shape))
     elif plan.screened:  # a maker's recount holds the tile's rows, and a checker's a few chunks of them
         few = (2 * RECOUNTED_CHUNKS - 4) * chunk_rows(plan.markers)
-        made += _rows_bytes(plan, min(few, sum(plan.tile_shape)) if only_checks else sum(plan.tile_shape))
+        made += _rows_bytes(
+            plan,
+            min(few, sum(plan.tile_shape)) if only_checks and not plan.sampling else sum(plan.tile_shape),
+        )
     replies = 0 if only_checks else 2 * plan.needed * piece_bytes(plan)
+    if plan.sampling:  # a band's gathered rows, and the check's three sketches of each side
+        made += (
+            max(plan.tile_shape) * row_bytes(plan.multiplied_markers)
+            + 6 * 4 * TRIALS * plan.multiplied_markers
+        )
     return replies + made + 3 * 4 * TRIALS * plan.held_markers + terms_bytes(plan)
 
 
@@ -103,6 +111,8 @@ def product_bytes(plan: Plan, *, on_grid: bool = False) -> int:
     inputs = _rows_bytes(plan, own_rows) + terms_bytes(plan) + relating_bytes(plan)
     if plan.rounding and plan.screened:  # the kernel copies so many markers, in the order of their weights
         inputs += own_rows * row_bytes(min(plan.markers, 1 << 16) + 75_000)  # with 512 more for each weight
+    if plan.sampling:
+        inputs += own_rows * row_bytes(plan.multiplied_markers)
     # The kernel's planes of up to 1,024 rows of each block, and its table. Its counters are among the sums.
     inputs += (2 << 20) + 1344 * min(rows, 1024 * (plan.p + plan.q))
     return inputs + (16 + reduced) * math.prod(plan.reply_shape) + _reply_bytes(plan)

@@ -278,6 +278,11 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, dict=True):
         return self.a.markers
 
     @property
+    def multiplied_markers(self) -> int:
+        """About how many are in each coded product. A sampled one fills up its last run of each weight."""
+        return int(self.sampling.share * self.markers) + 768 if self.sampling else self.markers
+
+    @property
     def held_markers(self) -> int:
         """How many a task holds at a time."""
         return min(self.markers, SPAN_MARKERS) if self.splits_markers else self.markers

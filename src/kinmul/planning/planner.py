@@ -6,9 +6,11 @@ from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from functools import cache
 
+import numpy as np
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from kinmul.analyses.sampling import WEIGHTS
 from kinmul.arithmetic.coding import field, grid
 from kinmul.arithmetic.coding.code import Basis, root_order
 from kinmul.arithmetic.kernel import GenotypeCoding
@@ -19,7 +21,7 @@ from kinmul.planning import costs, lookups, search
 from kinmul.planning.census import Census
 from kinmul.planning.costs import Capacity
 from kinmul.planning.layout import SIDES, has_room, layouts, most_tiles
-from kinmul.planning.plan import SCREEN, TABLE_ROWS, CohortFacts, Plan, Product, Request, is_lookup
+from kinmul.planning.plan import SAMPLED, SCREEN, TABLE_ROWS, CohortFacts, Plan, Product, Request, is_lookup
 from kinmul.planning.pool import WorkerView
 
 MAX_WORKERS = 4096
@@ -199,6 +201,9 @@ def workers_for(needed: int) -> int:
 def products_of(request: Request) -> tuple[Product, ...]:
     if request.rounding and (weight := request.rounding.screen):
         return (Product(CENTRED, CENTRED, -weight, weight, SCREEN),)
+    if request.sampling and (criterion := request.reducer.criterion()):  # the bounds hold for any draw
+        low, high = (max(WEIGHTS) * request.a.markers * int(f(criterion.scores)) for f in (np.min, np.max))
+        return (Product(criterion.coding, criterion.coding, low, high, SAMPLED),)
     codings = request.reducer.codings(has_missing=bool(request.a.missing or request.b.missing))
     missing_share = sum(side.missing / (side.samples * side.markers) for side in (request.a, request.b)) / 2
     few, many = sorted((request.a.samples, request.b.samples))
@@ -290,6 +295,7 @@ def _codes(request: Request, pool: int) -> Iterator[Plan]:
         centred_by=request.centred_by,
         counts_checksum=request.counts_checksum,
         rescaled=request.rescaled or UNSET,
+        sampling=request.sampling or UNSET,
         scheme=request.scheme,
         basis="grid",
         p=1,

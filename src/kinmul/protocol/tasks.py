@@ -13,6 +13,8 @@ from typing import Literal, Self
 import msgspec
 from msgspec.structs import replace
 
+from kinmul.analyses.kinds import AnyReducer
+from kinmul.analyses.sampling import Sampling
 from kinmul.planning.plan import CohortFacts, Plan
 from kinmul.protocol.tiles import Holding, Release
 
@@ -231,6 +233,15 @@ class CountCalls(Message, frozen=True):
     rows: bytes
     span: tuple[int, int] | None = None  # the first marker, a multiple of 4, and the one after the last
     weights: tuple[bytes, ...] = ()  # with these, tally each sample instead (`data/tallies.py`)
+
+
+class Pilot(Message, frozen=True):
+    """Choose a sampled screen's table, unless it is given, and add a seed. The answer is a `Sampling`."""
+
+    a: CohortFacts
+    b: CohortFacts
+    reducer: AnyReducer
+    table: Sampling | None = None
 
 
 class Derive(Message, frozen=True):

@@ -11,7 +11,7 @@ from kinmul.arithmetic import kernel
 from kinmul.arithmetic.coding import grid
 from kinmul.arithmetic.coding.code import Code
 from kinmul.arithmetic.kernel import GenotypeCoding, Residues, Rows, Share, Stop, Terms
-from kinmul.arithmetic.kernel.bits import LARGEST_GROUP
+from kinmul.arithmetic.kernel.bits import LARGEST_GROUP, equal_runs
 from kinmul.arithmetic.kernel.operand import (
     CENTRED,
     KING,
@@ -131,6 +131,30 @@ def weighted_reply(
     )
     exact = kernel.weighted_product(left, right, weights, stop)
     return [(exact % prime).astype(kernel.residue_type(prime)) for prime in primes]
+
+
+def reply_of_runs(
+    code: Code,
+    point: int,
+    blocks: BlockReader,
+    coding: GenotypeCoding,
+    levels: NDArray[np.int32],
+    primes: tuple[int, ...],
+    stop: Stop | None = None,
+) -> list[Residues]:
+    """As `reply`, where each run of markers has a weight, as in `kernel.product_of_runs`."""
+    totals: list[NDArray[np.int64] | int] = [0] * len(primes)
+    for weight, markers in equal_runs(levels):
+
+        def some(side: int, block: int, markers: range = markers) -> Rows:
+            return some_markers(blocks(side, block), markers.start, markers.stop)
+
+        layers = reply(code, point, some, (coding, coding), primes, len(markers), stop)
+        totals = [total + layer * np.int64(weight) for total, layer in zip(totals, layers, strict=True)]
+    return [
+        np.mod(each, prime).astype(kernel.residue_type(prime))
+        for each, prime in zip(totals, primes, strict=True)
+    ]
 
 
 def terms_reply(

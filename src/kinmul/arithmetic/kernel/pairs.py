@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.arithmetic.kernel import chosen, library
-from kinmul.arithmetic.kernel.operand import GenotypeCoding, Packed, Rows, Stop, height
+from kinmul.arithmetic.kernel.operand import DOSAGE, GenotypeCoding, Packed, Rows, Stop, height
 
 COUNT_BITS = 9  # as in c/pairs.c
 _CACHED_BYTES = 400 << 10  # of right rows, which stay in the L2 cache while the left rows pass
@@ -33,16 +33,39 @@ def count_pairs(
     """
     if (path := path or usable_paths()[0]) == "numpy":
         return _count_in_numpy(left, right, pairs, stop)
+    return _for_pairs(path, "count_pairs", 5, left, right, pairs, markers, stop)
+
+
+def multiply_pairs(
+    left: Rows, right: Rows, pairs: NDArray[np.intp], markers: int, stop: Stop, path: str | None = None
+) -> NDArray[np.int32]:
+    """As `count_pairs`, with one count for each pair: its entry of A·Bᵀ."""
+    if (path := path or usable_paths()[0]) != "numpy":
+        return _for_pairs(path, "multiply_pairs", 1, left, right, pairs, markers, stop)
+    terms = np.broadcast_to(np.outer(DOSAGE, DOSAGE).ravel() << COUNT_BITS, (markers, 16))
+    return sum_pair_terms(left, right, pairs, terms, stop)[:, :1].astype(np.int32)
+
+
+def _for_pairs(
+    path: str,
+    name: str,
+    results: int,
+    left: Rows,
+    right: Rows,
+    pairs: NDArray[np.intp],
+    markers: int,
+    stop: Stop,
+) -> NDArray[np.int32]:
     width = (markers + 3) // 4
     order = np.argsort(pairs[:, 1] * width // _CACHED_BYTES, kind="stable")
     addresses = np.stack(
         [_starts(left, width)[pairs[order, 0]], _starts(right, width)[pairs[order, 1]]], axis=1
     )
-    counts, step = np.zeros((len(pairs), 5), np.int32), max(1, _BYTES_AT_ONCE // (width + 1024))
+    counts, step = np.zeros((len(pairs), results), np.int32), max(1, _BYTES_AT_ONCE // (width + 1024))
     for at in range(0, len(pairs), step):
         stop.check()
         some = addresses[at : at + step]
-        library.call(path, "count_pairs", some, len(some), width, counts[at:])
+        library.call(path, name, some, len(some), width, counts[at:])
     counts[order] = counts.copy()
     return counts
 

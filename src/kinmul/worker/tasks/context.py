@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.analyses.centring import Centring
-from kinmul.analyses.sampling import Classes
+from kinmul.analyses.sampling import Classes, Drawn
 from kinmul.check.codings import Coding
 from kinmul.check.freivalds import Sketch
 from kinmul.data.chunks import digest
@@ -107,6 +107,7 @@ class JobContext:
         self.classes: Classes | None = None  # of the markers, for a sampled screen
         self.awaited: dict[int, Awaited] = {}  # by tile, from its check's preparation until its test
         self._sides: list[Input] = []
+        self.drawn: Drawn | None = None  # the maker's version of a sampled screen's draw
 
     async def sides(self) -> list[Input]:
         """A and B."""

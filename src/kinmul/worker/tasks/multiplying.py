@@ -9,12 +9,12 @@ from kinmul.arithmetic.kernel import Residues, Rows, Stop, Terms
 from kinmul.arithmetic.kernel.pairs import suits_pairs
 from kinmul.planning import geometry
 from kinmul.planning.memory import product_bytes
-from kinmul.planning.plan import SCREEN
+from kinmul.planning.plan import SAMPLED, SCREEN
 from kinmul.protocol.replies import WHOLE, Piece, seal
 from kinmul.protocol.tasks import Multiply
 from kinmul.worker.inputs.rows import RowReader
 from kinmul.worker.resources.turns import Effort, Threads
-from kinmul.worker.tasks import finishing, gathering, marker_counts, products
+from kinmul.worker.tasks import finishing, gathering, marker_counts, products, sampled
 from kinmul.worker.tasks.batches import Finished, Output, segment_writer, side_by_side
 from kinmul.worker.tasks.context import JobContext
 
@@ -41,15 +41,11 @@ async def compute(
     """Offers this point's reply for one stripe. Without `output` it returns the pieces, by their tiles."""
     plan, equipment = context.plan, context.equipment
     sides = await context.sides()
-    stripe = plan.stripe(task.stripe)
-    needs = []
-    for side, bands in enumerate((stripe.rows, stripe.columns)):
-        blocks = encode.blocks_read(plan.code, task.point, side)
-        needs.append(
-            sides[side].chunks_of(s for b in blocks for s in geometry.block_rows(plan, side, bands, b))
-        )
+    needs = [sides[side].chunks_of(_spans_read(context, task, side)) for side in (0, 1)]
     await asyncio.gather(*(equipment.inputs.prefetch(sides[s], needs[s], effort) for s in (0, 1)))
     await marker_counts.fetch(context, effort)  # before the turn, like the rows
+    if plan.sampling:
+        await sampled.drawn(context, effort)
     size = product_bytes(plan, on_grid=gathering.is_tile(plan, task.point))
     with equipment.unsynced.claim(effort.rank) as claim:
         async with context.product_turn(effort, size), equipment.inputs.memory.making_room(size):
@@ -64,6 +60,13 @@ async def compute(
         else:
             output.offer(list(made.values()), effort)
         return {}
+
+
+def _spans_read(context: JobContext, task: Multiply, side: int) -> list[range]:
+    """The samples of A, or of B, that go into this point's share."""
+    plan, stripe = context.plan, context.plan.stripe(task.stripe)
+    blocks, bands = encode.blocks_read(plan.code, task.point, side), (stripe.rows, stripe.columns)[side]
+    return [span for block in blocks for span in geometry.block_rows(plan, side, bands, block)]
 
 
 async def _make(
@@ -108,6 +111,12 @@ async def _coded(
             if markers.stop == plan.markers:
                 pieces.update(_pieces(context, task, bands, sums.pop(bands)))
 
+    if plan.sampling:  # whose gathered rows have the markers of all spans
+        rows = [
+            await sampled.reader(context, side, _spans_read(context, task, side), effort) for side in (0, 1)
+        ]
+        await threads.run(effort, partial(add, range(plan.markers), *rows))
+        return pieces
     for markers in plan.marker_spans:
         rows = [await inputs.load_rows(sides[side], needs[side], markers, effort, threads) for side in (0, 1)]
         await threads.run(effort, partial(add, markers, *rows))
@@ -125,6 +134,9 @@ def _layers(
     stop: Stop,
 ) -> list[Residues]:
     plan, layers = context.plan, []
+    if (first := plan.products[0]).limb == SAMPLED and context.drawn:
+        primes = first.primes_from(plan.primes)
+        return encode.reply_of_runs(plan.code, point, blocks, first.left, context.drawn.levels, primes, stop)
     reads_all = plan.systematic and not plan.rounding  # a textbook code's point may not have the first blocks
     if reads_all and suits_pairs(blocks(0, 0), blocks(1, 0), markers, len(plan.products)):
         both = [(each.left, each.right) for each in plan.products]

@@ -81,7 +81,7 @@ def bit_packed(plan: Plan, piece: Piece) -> list[bitpacking.Packed]:
             data = data[products[-1].size :]
     except ValueError:
         raise Unreadable(piece.tag.point) from None
-    if data or len(products) not in (len(plan.products), plan.most_products):
+    if data or len(products) not in plan.product_counts:
         raise Unreadable(piece.tag.point)
     return products
 
@@ -92,7 +92,7 @@ def _is_bit_packed(plan: Plan) -> bool:
 
 def _expand(plan: Plan, packed: memoryview) -> Products:
     size = math.prod(plan.tile_shape) * plan.entry_type.itemsize
-    if not any(storage.holds(packed, count * size) for count in (len(plan.products), plan.most_products)):
+    if not any(storage.holds(packed, count * size) for count in plan.product_counts):
         raise ValueError("it has another size")
     if plan.reducer.stores_product:
         return [storage.expand_tile(packed, plan.tile_shape)]

@@ -13,9 +13,9 @@ from kinmul.arithmetic import kernel
 from kinmul.arithmetic.coding import encode
 from kinmul.arithmetic.kernel import Entries, Rows, Share, Stop, Terms
 from kinmul.arithmetic.kernel.pairs import products_by_pairs, suits_pairs
-from kinmul.planning.plan import SCREEN, Product
+from kinmul.planning.plan import SAMPLED, SCREEN, Product
 from kinmul.worker.resources.turns import Effort, Threads
-from kinmul.worker.tasks import marker_counts
+from kinmul.worker.tasks import marker_counts, sampled
 from kinmul.worker.tasks.context import JobContext
 
 
@@ -25,6 +25,8 @@ async def of_bands(
     """The products of these samples of A and of B, added up over the plan's spans of markers."""
     counts, totals = await marker_counts.fetch(context, effort), list[Entries]()
     stop = stop_on(context, threads, effort)
+    if wanted[0].limb == SAMPLED:
+        return [await sampled.product(context, bands, effort, threads, stop)]
 
     def add(markers: range, left: Rows, right: Rows) -> None:
         more = _of_blocks(context, wanted, counts, markers, left, right, stop)

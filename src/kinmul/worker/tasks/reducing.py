@@ -35,9 +35,8 @@ async def make(
     if not context.plan.screened:
         return products, await reduce(context, tile, products, effort)
     exact, threads = await _exact(context, tile, products, effort), threads or context.equipment.tile_threads
-    if (recounted := await screening.recount(context, exact, threads, effort)) is None:
-        products = [*products, *await screening.other_products(context, exact, threads, effort)]
-    return products, await _lay_out(context, replace(exact, products=products, recounted=recounted), effort)
+    products, exact = await screening.finish(context, exact, threads, effort)
+    return products, await _lay_out(context, exact, effort)
 
 
 async def reduce(context: JobContext, tile: int, products: Products, effort: Effort) -> NDArray[np.generic]:

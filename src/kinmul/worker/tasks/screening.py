@@ -1,9 +1,12 @@
-"""Finishing a tile of kinship, or of a sparse matrix, of which only the first product was coded.
+"""Finishing a tile of kinship, or of a sparse matrix, of which only one product was coded.
 
 Its maker recounts the pairs that this product cannot rule out. Its checker finds and counts them again, by
-`sketching.recount`. If they are too many, the maker computes the other products, and those are checked too.
+`sketching.recount`. If they are too many, the maker computes more products, and those are checked too: after
+a sampled product the first full one, and after that the others.
 """
 
+import dataclasses
+from collections.abc import Callable
 from functools import partial
 
 import numpy as np
@@ -13,15 +16,58 @@ from numpy.typing import NDArray
 from kinmul.analyses import grm_screen, screen
 from kinmul.analyses.interface import ExactTile
 from kinmul.arithmetic.kernel import Entries
-from kinmul.arithmetic.kernel.pairs import count_pairs
+from kinmul.arithmetic.kernel.pairs import count_pairs, multiply_pairs
 from kinmul.planning import planner
-from kinmul.planning.plan import Request
+from kinmul.planning.plan import Product, Request
 from kinmul.worker.resources.turns import Effort, Threads
-from kinmul.worker.tasks import marker_counts, products
+from kinmul.worker.tasks import marker_counts, products, sampled
 from kinmul.worker.tasks.context import JobContext
 
 
-async def recount(
+async def finish(
+    context: JobContext, tile: ExactTile, threads: Threads, effort: Effort
+) -> tuple[list[Entries], ExactTile]:
+    """The products that the tile's checker needs, and what its reducer is given."""
+    plan, sent = context.plan, list(tile.products)
+    multiply = partial(
+        products.of_bands, context, bands=_bands(context, tile), effort=effort, threads=threads
+    )
+    if plan.sampling:
+        if (recounted := await _recount_sampled(context, tile, threads, effort)) is not None:
+            return sent, dataclasses.replace(tile, recounted=recounted)
+        sent += await multiply(_full_products(context)[:1])
+        tile = dataclasses.replace(tile, products=sent[1:])
+    if len(sent) == plan.most_products:
+        return sent, tile
+    if (recounted := await _recount(context, tile, threads, effort)) is not None:
+        return sent, dataclasses.replace(tile, recounted=recounted)
+    others = await multiply(_full_products(context)[len(sent) - plan.most_products :])
+    return sent + others, dataclasses.replace(tile, products=[*tile.products, *others])
+
+
+async def _recount_sampled(
+    context: JobContext, tile: ExactTile, threads: Threads, effort: Effort
+) -> NDArray[np.integer] | None:
+    reducer, drawn = context.plan.reducer, await sampled.drawn(context, effort)
+    margins = [await sampled.margins(context, *each, effort) for each in enumerate((tile.rows, tile.columns))]
+
+    def survivors() -> NDArray[np.intp] | None:
+        criterion = reducer.criterion()
+        assert criterion
+        may = drawn.survivors(tile.products[0], margins, criterion.least)
+        if reducer.within and tile.rows.stop > tile.columns.start:
+            may = np.triu(may, tile.rows.start - tile.columns.start + 1)
+        if np.count_nonzero(may) > screen.most_survivors(tile):
+            return None
+        return np.column_stack(np.divmod(np.flatnonzero(may), len(tile.columns)))
+
+    if (pairs := await context.equipment.tile_threads.run(effort, survivors)) is None:
+        return None
+    count = count_pairs if reducer.kind == "kinship" else multiply_pairs
+    return await _count(context, tile, pairs, count, threads, effort)
+
+
+async def _recount(
     context: JobContext, tile: ExactTile, threads: Threads, effort: Effort
 ) -> NDArray[np.integer] | None:
     """The tile's `recounted`, or None if its other products are quicker."""
@@ -33,19 +79,30 @@ async def recount(
         effort,
         lambda: screen.survivors(tile, minimum, has_missing=plan.has_missing, within=within, most=most),
     )
-    if pairs is None:
-        return None
+    return None if pairs is None else await _count(context, tile, pairs, count_pairs, threads, effort)
+
+
+async def _count(
+    context: JobContext,
+    tile: ExactTile,
+    pairs: NDArray[np.intp],
+    count: Callable[..., NDArray[np.int32]],
+    threads: Threads,
+    effort: Effort,
+) -> NDArray[np.integer]:
+    """Each pair with its counts."""
+    plan, width = context.plan, 5 if count is count_pairs else 1
     if not len(pairs):
-        return np.empty((0, 7), np.int32)
+        return np.empty((0, 2 + width), np.int32)
     samples, places = [[band] for band in _bands(context, tile)], pairs.copy()
     if plan.splits_markers:  # so rows come from the disk, and only those of the pairs are read
         for side, first in enumerate((tile.rows.start, tile.columns.start)):
             rows, places[:, side] = np.unique(first + pairs[:, side], return_inverse=True)
             samples[side] = [range(row, row + 1) for row in rows.tolist()]
-    counts, stop = np.zeros((len(pairs), 5), np.int32), products.stop_on(context, threads, effort)
+    counts, stop = np.zeros((len(pairs), width), np.int32), products.stop_on(context, threads, effort)
     for markers in plan.marker_spans:
         left, right = await products.load(context, samples, markers, effort, threads)
-        counts += await threads.run(effort, partial(count_pairs, left, right, places, len(markers), stop))
+        counts += await threads.run(effort, partial(count, left, right, places, len(markers), stop))
         del left, right  # or they would still be held while the next are read
     return np.hstack([pairs, counts])
 
@@ -67,9 +124,7 @@ async def _recount_matrix(
     return np.hstack([pairs, sums])
 
 
-async def other_products(
-    context: JobContext, tile: ExactTile, threads: Threads, effort: Effort
-) -> list[Entries]:
+def _full_products(context: JobContext) -> tuple[Product, ...]:
     plan = context.plan
     unscreened = Request(
         a=plan.a,
@@ -77,8 +132,7 @@ async def other_products(
         reducer=replace(plan.reducer, minimum=None),
         rounding=plan.rounding and replace(plan.rounding, screen=None),
     )
-    others = planner.products_of(unscreened)[1 - plan.most_products :]
-    return await products.of_bands(context, others, _bands(context, tile), effort, threads)
+    return planner.products_of(unscreened)
 
 
 def _bands(context: JobContext, tile: ExactTile) -> list[range]:

@@ -75,15 +75,30 @@ INLINE void add_words(const word *a, const word *b, int64_t half, int32_t out[5]
     out[0] += shared, out[1] += both, out[2] += opposite, out[3] += first, out[4] += second;
 }
 
-/* `rows` has the two addresses of each pair, and `out` starts as zeros. */
-INLINE int count(const uint8_t *const (*rows)[2], int64_t pairs, int64_t width, int32_t (*out)[5]) {
+/* Adds the genotypes' products of 2 · half words. */
+INLINE void add_products(const word *a, const word *b, int64_t half, int32_t out[1]) {
+    uint64_t ones = 0, twos = 0, fours = 0;
+    for (int64_t i = 0; i < half; i++) {
+        uint64_t a_low = lows(a[i], a[half + i]), a_high = highs(a[i], a[half + i]);
+        uint64_t b_low = lows(b[i], b[half + i]), b_high = highs(b[i], b[half + i]);
+        uint64_t called = ~((a_low & a_high) | (b_low & b_high));
+        ones += __builtin_popcountll(called & a_low & b_low);
+        twos += __builtin_popcountll(called & ((a_low & b_high) | (a_high & b_low)));
+        fours += __builtin_popcountll(called & a_high & b_high);
+    }
+    *out += ones + 2 * twos + 4 * fours;
+}
+
+/* `rows` has the two addresses of each pair. `out` starts as zeros, and has five counts for each, or one. */
+INLINE int count(const uint8_t *const (*rows)[2], int64_t pairs, int64_t width, int32_t *out, int counts) {
     int64_t rest = width % 128, whole = width - rest;
-    for (int64_t pair = 0; pair < pairs; pair++) {
+    for (int64_t pair = 0; pair < pairs; pair++, out += counts) {
         uint64_t ends[2][16];
         memset(ends, 0xFF, sizeof ends); /* missing calls */
         for (int side = 0; side < 2; side++) memcpy(ends[side], rows[pair][side] + whole, rest);
-        add_words((const word *)rows[pair][0], (const word *)rows[pair][1], whole / 16, out[pair]);
-        add_words(ends[0], ends[1], 8, out[pair]);
+        const word *a = (const word *)rows[pair][0], *b = (const word *)rows[pair][1];
+        if (counts == 1) add_products(a, b, whole / 16, out), add_products(ends[0], ends[1], 8, out);
+        else add_words(a, b, whole / 16, out), add_words(ends[0], ends[1], 8, out);
     }
     return 0;
 }
@@ -126,15 +141,15 @@ INLINE int count_joint(const uint8_t *const *many, int64_t height, const uint8_t
 COUNT_JOINT(vpopcnt, "avx512vpopcntdq,avx512vl")
 COUNT_JOINT(popcnt, "popcnt,bmi")
 
-__attribute__((target("avx512vpopcntdq,avx512vl"))) int
-vpopcnt_count_pairs(const uint8_t *const (*rows)[2], int64_t pairs, int64_t width, int32_t (*out)[5]) {
-    return count(rows, pairs, width, out);
-}
-
-__attribute__((target("popcnt,bmi"))) int popcnt_count_pairs(const uint8_t *const (*rows)[2], int64_t pairs,
-                                                             int64_t width, int32_t (*out)[5]) {
-    return count(rows, pairs, width, out);
-}
+#define FOR_PAIRS(name, features, counts)                                                                  \
+    __attribute__((target(features))) int name(const uint8_t *const (*rows)[2], int64_t pairs,             \
+                                               int64_t width, int32_t *out) {                              \
+        return count(rows, pairs, width, out, counts);                                                     \
+    }
+FOR_PAIRS(vpopcnt_count_pairs, "avx512vpopcntdq,avx512vl", 5)
+FOR_PAIRS(popcnt_count_pairs, "popcnt,bmi", 5)
+FOR_PAIRS(vpopcnt_multiply_pairs, "avx512vpopcntdq,avx512vl", 1)
+FOR_PAIRS(popcnt_multiply_pairs, "popcnt,bmi", 1)
 
 int vpopcnt_usable(void) {
     return __builtin_cpu_supports("avx512vpopcntdq") && __builtin_cpu_supports("avx512vl");
