@@ -33,7 +33,7 @@ def upload(
     client, terminal = connect(), Terminal()
     client.me()
     with terminal.reading():
-        source = read_source(in_pattern_order(files), reading)
+        source = read_source(in_pattern_order(files), reading.for_upload())
     for note in mostly_not_found([source], reading):
         terminal.note(note)
     with terminal.uploading(source) as progress:

@@ -84,7 +84,7 @@ class Client:
             progress: Is called with the number of input chunks sent, and their total.
         """
         reading = Reading(missing=missing or Reading.missing, autosomes=autosomes, **options)
-        source = read_source(source, reading)
+        source = read_source(source, reading.for_upload())
         for note in mostly_not_found([source], reading):
             warnings.warn(note, stacklevel=3)
         if isinstance(source, StoredSource):

@@ -200,7 +200,7 @@ def _store(
     lookup, markers_of, new_from = None, None, list(map(_first_newcomer, sides))
     if len(sides) < len(given) or reading.filters:  # or else no labels need be fetched
         with monitor.reading():
-            sources = read_inputs(a, b, reading)
+            sources = read_inputs(a, b, reading.for_upload())
         for note in mostly_not_found(sources, reading):
             monitor.note(note)
         lookup = spread(sources, either_allele=pairs == "kinship") if pairs else None

@@ -48,6 +48,8 @@ class Panel:
     slabs: Generator[Slab, None, None]
     pedigree: str | None = None  # as in `SourceLabels`
     sids: list[str] | None = None  # likewise
+    # Of a .bed, in place of `slabs`: the same markers and places, checked alike, but without their calls.
+    unread: Generator[Slab, None, None] | None = None
 
 
 class Versions:

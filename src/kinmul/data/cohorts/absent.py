@@ -109,14 +109,23 @@ def settle_calls(source: Source, reading: Reading) -> Source:
     source = declare(source, word)
     # Without these options, any missing call will be refused, and that refusal asks the same question.
     gaps_would_pass = reading.missing != "refuse" or reading.drops_missing_calls
-    if gaps_would_pass and _gaps_are_in_doubt(source, word) and merged_files.seems_merged(source):
-        raise Refused(
-            "bad-input",
-            f"{source.name} seems to have ./. in place of 0/0, as `bcftools merge` writes it when it joins "
-            "files that list only variant sites, and its kinships would be wrong; if so, pass --absent "
-            'merged (in Python, absent="merged"), and if the calls really are unknown, --absent missing. '
-            f"{WORD_FOR_EACH}",
-        )
+    if not (gaps_would_pass and _gaps_are_in_doubt(source, word)):
+        return source
+    counts = merged_files.SampleCounts(source)
+
+    def refuse_if_merged() -> None:
+        if merged_files.seems_merged(source, counts):
+            raise Refused(
+                "bad-input",
+                f"{source.name} seems to have ./. in place of 0/0, as `bcftools merge` writes it when it "
+                "joins files that list only variant sites, and its kinships would be wrong; if so, pass "
+                '--absent merged (in Python, absent="merged"), and if the calls really are unknown, --absent '
+                f"missing. {WORD_FOR_EACH}",
+            )
+
+    if reading.read_once and counts.can_wait():
+        return replace(source, read=counts.read, last_check=refuse_if_merged)
+    refuse_if_merged()
     return source
 
 

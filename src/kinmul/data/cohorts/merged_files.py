@@ -12,6 +12,8 @@ from itertools import islice
 import numpy as np
 from numpy.typing import NDArray
 
+from kinmul.arithmetic.kernel import Packed
+from kinmul.data.chunks import row_bytes
 from kinmul.data.cohorts.alignment import FEW
 from kinmul.data.cohorts.opposite_alleles import copies
 from kinmul.data.cohorts.source import Source
@@ -19,6 +21,7 @@ from kinmul.data.cohorts.view import View
 from kinmul.data.endings import FROM_CALLERS
 from kinmul.data.labels import SourceLabels
 from kinmul.data.packing import MISSING, count_by_sample
+from kinmul.data.rows import transposed
 from kinmul.data.tallies import HETS, MISSED, SKIPPED, WEIGHED
 
 _MANY_GAPS = 0.05  # of a sample's calls. A sample with fewer is not judged
@@ -39,7 +42,38 @@ def is_from_caller(source: Source) -> bool:
     return any(name.endswith(FROM_CALLERS) for name in source.files)
 
 
-def seems_merged(source: Source) -> bool:
+class SampleCounts:
+    """Counts each sample's calls as its row is read, so that an upload needs no pass for that alone."""
+
+    def __init__(self, source: Source) -> None:
+        self._source, self._counts = source, np.zeros((source.samples, 4), np.int64)
+
+    def read(self, lo: int, hi: int) -> Packed:
+        rows = self._source.read(lo, hi)
+        self._counts[lo:hi] = count_by_sample(rows, self._source.markers)
+        return rows
+
+    def can_wait(self) -> bool:
+        """Whether to judge the cohort after it has been sent. This changes only when it would be refused.
+
+        A cohort that is held in memory is counted at once, and so is one that begins with many gaps.
+        """
+        source = self._source
+        if source.samples * row_bytes(source.markers) <= transposed.HELD_BYTES:
+            return False
+        first = self.read(*next(source.spans()))
+        return bool(self._counts[: len(first), MISSING].mean() < _MANY_GAPS * source.markers)
+
+    def of_all(self) -> Counts:
+        """Reads the chunks that have a row which has not been counted."""
+        source, is_counted = self._source, self._counts.sum(axis=1) > 0
+        spans = [(lo, hi) for lo, hi in source.spans() if not is_counted[lo:hi].all()]
+        for (lo, hi), counts in zip(spans, source.each_chunk(count_by_sample, spans), strict=True):
+            self._counts[lo:hi] = counts
+        return self._counts
+
+
+def seems_merged(source: Source, counts: SampleCounts | None = None) -> bool:
     """Judges the samples that have many gaps, first by themselves and then in groups with the same gaps."""
     source = replace(source, labels=SourceLabels())
     if isinstance(source, View):  # which can be counted, but not read sample by sample
@@ -50,7 +84,7 @@ def seems_merged(source: Source) -> bool:
             return _has_merged_group(source, np.arange(source.samples))
         by_sample = np.array([_count(source, [row]).sum(axis=0) for row in range(source.samples)])
     else:
-        by_sample = np.concatenate(list(source.each_chunk(count_by_sample, source.spans())))
+        by_sample = (counts or SampleCounts(source)).of_all()
     rows = np.flatnonzero(by_sample[:, MISSING] >= _MANY_GAPS * source.markers)
     return len(rows) > 0 and (
         _have_no_zeros(by_sample.sum(axis=0), _EVIDENCE)

@@ -113,6 +113,8 @@ class Reading:
     extract_at: frozenset[tuple[str, int | str]] = frozenset()
     # The genotypes will only be counted, so .bed files need not be turned into rows. Quality control sets it.
     only_counted: bool = False
+    # The rows will be read once, by an upload that calls `Source.last_check`. `for_upload` sets it.
+    read_once: bool = False
     # Losing over half usually means the wrong files: with a tenth of the markers, 63 pairs looked related
     # instead of 5. Use it if so small a panel is meant.
     allow_marker_loss: bool = _option(
@@ -161,6 +163,10 @@ class Reading:
     def by_calls(self, *options: str) -> "Reading":
         """The same, but of the filters that need the calls only these."""
         return replace(self, **{option: None for option in BY_CALLS if option not in options})  # type: ignore[arg-type]
+
+    def for_upload(self) -> "Reading":
+        """The same, but with no pass over the calls before they are sent, unless a filter needs one."""
+        return replace(self, read_once=all(getattr(self, option) is None for option in BY_CALLS))
 
     def refuse_loss(self, kept: int, total: int, what: str, remedy: str) -> None:
         """Losing most markers usually means that the inputs are not what the user takes them for."""

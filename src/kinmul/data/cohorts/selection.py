@@ -65,20 +65,29 @@ def read_panels(paths: Sequence[Path], name: str, reading: Reading) -> Chosen:
     selection = Selection(reading, declared.autosomes if declared else None)
     first = open_panel(paths[0], reading)
     survey = Survey(len(first.samples), paths[0].name)
-    with closing(first.slabs), closing(selection.slabs(paths, first, survey)) as slabs:
+    with closing(first.slabs):
         labels = SourceLabels(first.samples, first.families, selection.markers, first.pedigree, first.sids)
         rows, everybody = selection.choose_samples(labels, paths[0]), len(first.samples)
         labels = labels if len(rows) == everybody else labels.of_samples(rows)
         if not reading.allow_duplicate_ids:
             duplicates.refuse_duplicate_ids(name, labels)
+        is_counted = reading.only_counted and all(can_be_reread(path, reading) for path in paths)
+        is_whole = len(rows) == everybody
+        in_bands = (
+            is_whole and not is_counted and bed_bands.suits(paths, everybody, read_once=reading.read_once)
+        )
+        unread = in_bands and bed_bands.are_cached(
+            paths
+        )  # or else one pass in order is the quickest way there
         calls: Transposed | bed_bands.Bands | FileView
-        if reading.only_counted and all(can_be_reread(path, reading) for path in paths):
-            calls = FileView(FileCounts(paths, slabs, everybody, kept := _numbers(rows)), kept)
-        elif len(rows) == everybody and bed_bands.suits(paths, everybody):
-            calls = bed_bands.rows_of(paths, slabs, everybody)
-        else:
-            chosen = None if len(rows) == everybody else _numbers(rows)
-            calls = Transposed((slab.calls for slab in slabs), everybody, chosen)
+        with closing(selection.slabs(paths, first, survey, unread=unread)) as slabs:
+            if is_counted:
+                calls = FileView(FileCounts(paths, slabs, everybody, kept := _numbers(rows)), kept)
+            elif in_bands:
+                calls = bed_bands.rows_of(paths, slabs, everybody)
+            else:
+                chosen = None if is_whole else _numbers(rows)
+                calls = Transposed((slab.calls for slab in slabs), everybody, chosen)
     selection.refuse_unknown(name)
     if paths[1:] and not reading.allow_duplicate_markers:
         duplicates.refuse_overlap(selection.files, selection.declared_autosomes)
@@ -144,19 +153,21 @@ class Selection:
             self.left_out.update(samples_removed=before - len(rows), samples_to_remove_not_found=not_found)
         return rows
 
-    def slabs(self, paths: Sequence[Path], first: Panel, survey: Survey) -> Generator[Slab, None, None]:
+    def slabs(
+        self, paths: Sequence[Path], first: Panel, survey: Survey, *, unread: bool
+    ) -> Generator[Slab, None, None]:
         families = None  # of the first file that has any. An IID need be unique only within its family.
         sids = None  # likewise
         for number, path in enumerate(paths):
             panel = open_panel(path, self._reading) if number else first
             families = families or panel.families
-            with closing(panel.slabs):
+            with closing(panel.unread if unread and panel.unread else panel.slabs) as slabs:
                 if panel.samples != first.samples or panel.families not in (None, families):
                     raise bad_file(path, "does not list the samples of the files before it in the same order")
                 if panel.sids not in (None, sids := sids or panel.sids):
                     raise bad_file(path, "does not list the SIDs of the files before it in the same order")
                 start, seen = len(self.markers), self.seen
-                yield from (self._filter(survey.add(slab), path) for slab in panel.slabs)
+                yield from (self._filter(survey.add(slab), path) for slab in slabs)
             if paths[1:] and self.seen == seen:
                 raise bad_file(path, NO_MARKERS)
             self.files.append((str(path), self.markers[start:]))

@@ -44,6 +44,8 @@ class Source:
     may_be_centred: bool = False  # it is an array of only 0 and 1, and nobody has said how that is coded
     # By chromosome, the positions of markers that the files list and that were not kept.
     left_out: Mapping[str, Sequence[int]] = field(default_factory=dict)
+    # Raises a refusal that `Reading.read_once` has put off. It is quick once all rows have been read.
+    last_check: Callable[[], None] | None = None
 
     def __post_init__(self) -> None:
         if self.missing not in ("refuse", "pairwise"):

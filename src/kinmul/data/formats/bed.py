@@ -1,6 +1,7 @@
 """PLINK 1: .bed, .bim and .fam. The calls are already two bits each, so they are never widened."""
 
 from collections.abc import Generator
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
@@ -20,6 +21,8 @@ from kinmul.data.threads import in_order, threads_for
 
 MAGIC = b"\x6c\x1b\x01"
 _TWOS = 0xAA  # what a byte of zeros in the file becomes
+_UNREAD_STEP = 1 << 14  # markers in a slab without calls
+_PADDING_BYTES = 1 << 18  # that are searched at a time for a call of the last sample
 _TELLING_MARKERS = 20  # with fewer, a sample may well have two copies of allele 1 at them all
 
 
@@ -29,7 +32,8 @@ def read(path: Path) -> Panel:
 
 def labelled(path: Path, people: People, markers: list[Marker]) -> Panel:
     _check(path, len(people.samples), len(markers))
-    return people.with_slabs(_slabs(path, len(people.samples), markers))
+    slabs = partial(_slabs, path, len(people.samples), markers)
+    return replace(people.with_slabs(slabs(with_calls=True)), unread=slabs(with_calls=False))
 
 
 def _read_samples(path: Path, offsets: NDArray[np.int64], top: int, samples: int) -> Packed:
@@ -62,33 +66,47 @@ def _check(path: Path, samples: int, markers: int) -> None:
         )
 
 
-def _slabs(path: Path, samples: int, markers: list[Marker]) -> Generator[Slab, None, None]:
+def _slabs(
+    path: Path, samples: int, markers: list[Marker], *, with_calls: bool
+) -> Generator[Slab, None, None]:
+    """Any two bits are a call, so only the filler in each marker's last byte can be wrong."""
     width = row_bytes(samples)
-    step, reader = slab_markers(width), partial(_read_samples, path.absolute())
-    bits = np.zeros(width, np.uint8)  # those that are set at any marker, while the last sample has none
+    step, reader = (
+        slab_markers(width) if with_calls else _UNREAD_STEP,
+        partial(_read_samples, path.absolute()),
+    )
 
     def read_slab(start: int) -> Slab:
         some = markers[start : start + step]
         offsets = len(MAGIC) + np.arange(start, start + len(some)) * width
-        calls = read_calls(path, offsets[:1], len(some) * width).reshape(len(some), width)
-        if samples % 4 and np.ptp(calls[:, -1] >> 2 * (samples % 4)):
-            raise bad_file(path, f"has calls for more than the {samples:,} samples that its .fam lists")
+        calls = np.empty((len(some), 0), np.uint8)
+        if with_calls:
+            calls = read_calls(path, offsets[:1], len(some) * width).reshape(len(some), width)
+        if samples % 4:
+            last_bytes = calls[:, -1] if with_calls else read_calls(path, offsets + width - 1, 1)
+            if np.ptp(last_bytes >> 2 * (samples % 4)):
+                raise bad_file(path, f"has calls for more than the {samples:,} samples that its .fam lists")
         excluded = [row for row, each in enumerate(some) if each.position < 0]
         return Slab(some, calls, dict.fromkeys(excluded, "negative_position"), (reader, offsets))
 
-    for slab in in_order(read_slab, range(0, len(markers), step), threads_for(2 * step * width)):
-        if not bits[-1] >> 2 * ((samples - 1) % 4) & 3:
-            bits |= np.bitwise_or.reduce(slab.calls ^ _TWOS, axis=0)
-        yield slab
+    threads = threads_for(2 * slab_markers(width) * width)
+    yield from in_order(read_slab, range(0, len(markers), step), threads)
     if len(markers) >= _TELLING_MARKERS:
-        _refuse_padding(path, samples, bits)
+        _refuse_padding(path, samples, len(markers))
 
 
-def _refuse_padding(path: Path, samples: int, bits: Packed) -> None:
+def _refuse_padding(path: Path, samples: int, markers: int) -> None:
     """Zeros fill up each marker's last byte, so a .fam with up to three lines too many fits the file's size.
 
     Zeros also stand for two copies of allele 1, so they are believed if an earlier sample has nothing else.
     """
+    width = row_bytes(samples)
+    bits, step = np.zeros(width, np.uint8), 1 + _PADDING_BYTES // width  # the bits that any marker has set
+    for start in range(0, markers, step):
+        offset, size = np.array([len(MAGIC) + start * width]), min(step, markers - start) * width
+        bits |= np.bitwise_or.reduce(read_calls(path, offset, size).reshape(-1, width) ^ _TWOS, axis=0)
+        if bits[-1] >> 2 * ((samples - 1) % 4) & 3:  # the last sample is real, as it shows at once if it is
+            return
     blank = unpack(bits[None], samples)[0] == 0
     first = int(blank.argmax())
     if blank[first:].all() and row_bytes(first) == len(bits):

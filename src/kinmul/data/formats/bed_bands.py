@@ -18,6 +18,7 @@ from numpy.typing import NDArray
 
 from kinmul.arithmetic.kernel import Packed
 from kinmul.data.chunks import chunk_rows, row_bytes
+from kinmul.data.formats.bed import read_calls
 from kinmul.data.native import library
 from kinmul.data.packing import transpose
 from kinmul.data.panel import RowReader, Slab, Versions, slab_markers
@@ -27,32 +28,54 @@ from kinmul.data.threads import in_order, reserve, threads_for
 
 BAND_BYTES, LARGEST_BAND_BYTES = 64 << 20, 512 << 20
 MOST_BANDS = 128  # of files beyond 8 GiB, whose scratch file would be far harder to spare than that memory
-LEAST_READ_BYTES = 512  # with less, the system calls cost more than a scratch file does
+# With less, the system calls cost more than a scratch file does. A reader that goes through the rows only
+# once can do with a quarter, since it would also have to wait for that file.
+LEAST_READ_BYTES = 512
+_GOOD_READ_BYTES = 1024  # which take as long to transpose as their system call does
 SLOWEST_READ_S = 20e-6  # a read from the system's cache takes 1 µs, and one from a disk at least 50
+_PROBES = 128  # reads that are timed
 _UNDER_WAY_BYTES = 128 << 20  # the most that an upload's streams ask for at once
 _THREADS = 8  # which read 1 GB/s. More only compete for the file and the interpreter with those that send
 _STEP = 2048  # markers that one thread reads and turns at a time
 
 
-def suits(paths: Sequence[Path], samples: int) -> bool:
+def suits(paths: Sequence[Path], samples: int, *, read_once: bool) -> bool:
     """Whether these are .bed files that would need a scratch file, and of few enough markers."""
     if not (library.usable() and all(path.suffix == ".bed" for path in paths)):
         return False
     size = sum(path.stat().st_size for path in paths)
-    return transposed.HELD_BYTES < size <= row_bytes(samples) * (_band_bytes(size) // LEAST_READ_BYTES)
+    least_read = LEAST_READ_BYTES // 4 if read_once else LEAST_READ_BYTES
+    markers = size // row_bytes(samples)
+    band = _band_bytes(size, markers) if read_once else _band_bytes(size)
+    return size > transposed.HELD_BYTES and band >= least_read * markers
 
 
-def _band_bytes(size: int) -> int:
-    return max(BAND_BYTES, min(size // MOST_BANDS, LARGEST_BAND_BYTES))
+def _band_bytes(size: int, markers: int = 0) -> int:
+    """Many markers get a band of up to twice the usual size, since each costs a read."""
+    wide = min(markers * _GOOD_READ_BYTES, 2 * BAND_BYTES)
+    return max(BAND_BYTES, wide, min(size // MOST_BANDS, LARGEST_BAND_BYTES))
+
+
+def are_cached(paths: Sequence[Path]) -> bool:
+    """Whether small reads from all over these files are as quick as those from the system's cache."""
+
+    def is_quick(path: Path) -> bool:
+        offsets = np.random.default_rng().integers(path.stat().st_size, size=_PROBES)
+        began = time.perf_counter()
+        read_calls(path, offsets, 1)
+        return time.perf_counter() - began < _PROBES * SLOWEST_READ_S
+
+    return all(is_quick(path) or is_quick(path) for path in paths)  # this thread may have waited for a core
 
 
 def rows_of(paths: Sequence[Path], slabs: Iterable[Slab], samples: int) -> "Bands | Transposed":
-    """Goes through the slabs, which checks the files and brings them into the system's cache if they fit."""
+    """Goes through the slabs. If they have calls, that brings the files into the system's cache."""
     versions = Versions(path.absolute() for path in paths)
-    if not (places := [slab.place for slab in slabs if slab.place and slab.markers]):
+    found = [(slab.place, slab.calls.size > 0) for slab in slabs if slab.place and slab.markers]
+    if not found:
         return Transposed([], samples)
-    bands = Bands(places, samples, versions)
-    return bands if bands.is_quick() else bands.copied()
+    bands, were_read = Bands([place for place, _ in found], samples, versions), found[0][1]
+    return bands.copied() if were_read and not are_cached(paths) else bands
 
 
 class _Band:
@@ -73,25 +96,13 @@ class Bands:
         self.samples, self.markers, self._versions = samples, len(self._readers), versions
         step = max(4, chunk_rows(self.markers))
         width = row_bytes(self.markers)
-        self._height = step * max(1, _band_bytes(samples * width) // (step * width))
+        self._height = step * max(1, _band_bytes(samples * width, self.markers) // (step * width))
         self._bands: dict[int, _Band] = {}  # by their first samples, in the order in which they were begun
         # The rows under way can begin inside one band and end inside another, and one more is read ahead.
         # Only a reader that skips rows reaches this limit.
         self._most_bands = 3 + _UNDER_WAY_BYTES // (self._height * width)
         self._spare: list[memoryview] = []
         self._lock = threading.Lock()
-
-    def is_quick(self) -> bool:
-        """Times small reads of the first markers, which a cache that is too small has lost by now."""
-        markers = range(min(self.markers, 256))
-
-        def seconds(top: int) -> float:
-            began = time.perf_counter()
-            self._read(markers, top, 4)
-            return time.perf_counter() - began
-
-        # Two places, since this thread may have had to wait for a core.
-        return min(seconds(0), seconds(self.samples // 8 * 4)) < len(markers) * SLOWEST_READ_S
 
     def copied(self) -> Transposed:
         groups = self._groups(slab_markers(row_bytes(self.samples)))
