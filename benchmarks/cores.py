@@ -72,11 +72,8 @@ def measure(name: str, cluster: Cluster, job: Job, *, perf: bool) -> None:
         seconds = time.monotonic() - began
         used = Counter({role: round(cpu_s(cluster, role) - before[role]) for role in roles})
     plan, by_role = running.report()["plan"], ", ".join(f"{role} {s}" for role, s in used.most_common(3))
-    print(
-        f"{name}: {seconds:.2f} s, {used.total() / seconds / CORES:.0%} busy, CPU {used.total()} ({by_role}), "
-        "tiles {}x{}".format(*plan["grain"]),
-        flush=True,
-    )
+    busy, (height, width) = used.total() / seconds / CORES, plan["grain"]
+    print(f"{name}: {seconds:.2f} s, {busy:.0%} busy, CPU {used.total()} ({by_role}), tiles {height}x{width}")
     test(running.result())
     running.delete()
 

@@ -129,7 +129,7 @@ class WorkerSettings(Section, frozen=True, kw_only=True):
     # A fraction says that workers share a core.
     cores: Annotated[float, Range(1 / _MOST_WORKERS, _MOST_CORES, "a share of the machine's")] = 0
     # For inputs, replies and decoding, beyond the interpreter itself.
-    memory_bytes: Annotated[int, Range(32 * MIB, _MOST_WORKER_BYTES)] = 2 * GIB
+    memory_bytes: Annotated[int, Range(32 * MIB, _MOST_WORKER_BYTES, "a share of the machine's")] = 0
     cache_bytes: Annotated[int, Range(0, _MOST_BYTES)] = 20 * GIB  # on disk
     tile_bytes: Annotated[int, Range(MIB, _MOST_WORKER_BYTES)] = 20 * GIB  # on disk, until they are archived
     # Shares input chunks, as hard links, with the nodes whose folders lie beside its own. With 16 workers on
@@ -140,6 +140,11 @@ class WorkerSettings(Section, frozen=True, kw_only=True):
     # Between two workers. Over slower links, a job gets fewer workers.
     link_bytes_s: Annotated[float, Range(100_000, 10**13)] = 500e6
     rack: str = ""  # machines with the same one may be lost together
+
+    @property
+    def working_bytes(self) -> int:
+        """`memory_bytes`, or 2 GiB where no node has worked out a share, as on an operator's own Ray."""
+        return self.memory_bytes or 2 * GIB
 
 
 class StoreSettings(Section, frozen=True, kw_only=True):

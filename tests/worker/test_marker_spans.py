@@ -93,7 +93,7 @@ async def test_tasks_take_no_more_memory_than_the_planner_allows(job, tmp_path):
 
 
 def for_genomes(cores, reducer, samples=2000, **code):
-    size = {"memory_bytes": WorkerSettings().memory_bytes, "cores": cores, "rate": 5e11 * cores}
+    size = {"memory_bytes": WorkerSettings().working_bytes, "cores": cores, "rate": 5e11 * cores}
     pool = [WorkerView(name=name, machine=name, **size) for name in "abcdef"]
     a = CohortFacts(
         id="a", digest="a", samples=samples, markers=5_000_000, max_square_norm=10**7, missing=10**6
@@ -109,7 +109,9 @@ def for_genomes(cores, reducer, samples=2000, **code):
 def test_genomes_get_large_tiles_for_every_thread_with_the_default_memory(cores, reducer):
     plan = for_genomes(cores, reducer)
     assert min(plan.tile_shape) >= (248 if reducer.has_terms else 496)
-    assert memory.product_bytes(plan) <= memory.MemoryBudget(WorkerSettings().memory_bytes, cores).one_product
+    assert (
+        memory.product_bytes(plan) <= memory.MemoryBudget(WorkerSettings().working_bytes, cores).one_product
+    )
 
 
 @pytest.mark.parametrize("cores", [1, 8])
@@ -119,7 +121,7 @@ def test_genomes_get_large_tiles_for_every_thread_with_the_default_memory(cores,
 def test_a_textbook_code_takes_genomes_with_the_default_memory(cores, samples, basis, reducer):
     plan = for_genomes(cores, reducer, samples, basis=basis, p=2, q=2, workers=6)
     assert plan.basis == basis and min(plan.tile_shape) >= min(samples, 120)
-    assert layout.has_room(plan, WorkerSettings().memory_bytes)
+    assert layout.has_room(plan, WorkerSettings().working_bytes)
 
 
 @pytest.mark.parametrize("job", ["screen parity", "crowded"])

@@ -36,7 +36,8 @@ def up(
         Path, typer.Option("--dir", help="The cluster's folder. An existing cluster there is resumed.")
     ],
     workers: Annotated[
-        int | None, typer.Option(min=0, help="How many workers. Default: as before, or 4.")
+        int | None,
+        typer.Option(min=0, help="How many workers. Default: as before, or by the cores, and at least 4."),
     ] = None,
     worker_nodes: Annotated[
         int | None, typer.Option(min=1, help="The Ray nodes among which the workers are divided. Default: 4.")
@@ -164,7 +165,10 @@ def node(
         str | None, typer.Option(help="A worker's address. Default: the one from which it reaches the head.")
     ] = None,
     port: Annotated[int | None, typer.Option(help="A worker's first port. Default: from 7500.")] = None,
-    workers: Annotated[int, typer.Option(min=1, help="How many workers share this machine.")] = 1,
+    workers: Annotated[
+        int | None,
+        typer.Option(min=1, help="How many workers share this machine. Default: one for eight cores."),
+    ] = None,
     settings: Settings = None,
 ) -> None:
     """Run one node of a cluster in the foreground."""

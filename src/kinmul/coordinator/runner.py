@@ -61,7 +61,7 @@ class Runner:
         self._policy = config.policy
         # A worker's disk must have room for many, and its memory for those that it archives at once.
         self._segment_bytes = min(
-            LARGEST_SEGMENT, config.worker.tile_bytes // 16, config.worker.memory_bytes // 64
+            LARGEST_SEGMENT, config.worker.tile_bytes // 16, config.worker.working_bytes // 64
         )
         self._name = name
         self._ledger = ledger

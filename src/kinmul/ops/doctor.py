@@ -6,7 +6,6 @@ import datetime
 import email.utils
 import ipaddress
 import resource
-import shutil
 import socket
 import ssl
 import stat
@@ -17,7 +16,6 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import httpx
-import psutil
 from cryptography import x509
 
 from kinmul import __version__
@@ -34,7 +32,7 @@ from kinmul.ledger.records.cohorts import OUT_OF_REACH
 from kinmul.ledger.replicas import durability as ledger_durability
 from kinmul.ledger.replicas import positions
 from kinmul.net import tls
-from kinmul.ops import layout
+from kinmul.ops import layout, sizing
 from kinmul.ops.admin import admin_client
 from kinmul.ops.nodes.ray_node import Drivers, self_certified
 from kinmul.protocol.tasks import PROTOCOL
@@ -279,17 +277,16 @@ def _machine(config: Config, directory: Path | None) -> Iterator[str]:
         yield f"a process may open {files} files, too few for a large pool; raise it to {OPEN_FILES} or more"
     if directory is None:
         return
-    memory, settings = psutil.virtual_memory().total, config.worker
+    machine, workers = sizing.Machine.here(directory), max(1, len(list(directory.glob("*/tiles"))))
+    settings, memory = sizing.share_in_node(machine, workers, config.worker), machine.memory_bytes
     if settings.memory_bytes > memory:
         yield f"worker.memory_bytes is {_gib(settings.memory_bytes)} of {_gib(memory)}; lower it"
-    existing = next(folder for folder in (directory, *directory.absolute().parents) if folder.exists())
     kept = [file for name in ("cache", "tiles") for file in directory.glob(f"*/{name}/*")]
-    room = shutil.disk_usage(existing).free + sum(file.stat().st_size for file in kept)
-    workers = max(1, len(list(directory.glob("*/tiles"))))
+    room = machine.free_disk_bytes + sum(file.stat().st_size for file in kept)
     if (needed := workers * (settings.cache_bytes + settings.tile_bytes)) > room:
         yield (
             f"worker.cache_bytes and worker.tile_bytes come to {_gib(needed)} for the workers here "
-            f"({workers}), and {existing} has {_gib(room)}; lower them"
+            f"({workers}), and {directory} has {_gib(room)}; lower them"
         )
 
 

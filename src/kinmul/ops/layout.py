@@ -1,9 +1,7 @@
 """Where a cluster's nodes go: on this machine for `kinmul up`, or on given machines for `kinmul init`."""
 
-import contextlib
 import ipaddress
 import itertools
-import os
 import re
 import shutil
 import subprocess
@@ -11,19 +9,17 @@ from collections import Counter
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
-import psutil
 from msgspec.structs import replace
 
 from kinmul.bundled import store_folders
 from kinmul.bundled.ceph.programs import require_installed
 from kinmul.bundled.postgres import server as postgres
-from kinmul.config import GIB, MIB, Config, Node, Role, WorkerSettings, load
+from kinmul.config import Config, Node, Role, load
 from kinmul.net import certificates
-from kinmul.ops import configure
+from kinmul.ops import configure, sizing
 from kinmul.supervision import ports
 from kinmul.supervision.children import NodeFailed
 
-DEFAULT_WORKERS = 4
 DEFAULT_WORKER_NODES = 4
 DEFAULT_PORTS: dict[Role, int] = {
     "coordinator": 7000,
@@ -35,9 +31,6 @@ DEFAULT_PORTS: dict[Role, int] = {
 }
 _REPLICATED: dict[Role, int] = {"etcd": 3, "ledger": 3, "store": 3, "head": 2, "coordinator": 2}
 _SINGLE: dict[Role, int] = {"ledger": 1, "store": 1, "head": 1, "coordinator": 1}
-_IDLE_WORKER_BYTES = 120 * MIB
-_RAY_NODE_BYTES = 280 * MIB
-_OTHER_NODES_BYTES = 3 * GIB
 
 
 def on_this_machine(
@@ -62,14 +55,16 @@ def on_this_machine(
     else:
         config = configure.fresh([])
         counts = dict(_REPLICATED if replicated else _SINGLE)
+    machine = sizing.Machine.here(path.parent)
     if workers is None:
-        workers = worker_count(config) if path.exists() else DEFAULT_WORKERS
+        given = configure.with_settings(config, settings).worker
+        workers = worker_count(config) if path.exists() else sizing.workers_of_cluster(machine, given)
         worker_nodes = worker_nodes or counts.get("worker")
     counts["worker"] = min(workers, worker_nodes or DEFAULT_WORKER_NODES)
     counts["coordinator"] = coordinators or counts["coordinator"]
     if tls and not config.tls:
         config = replace(config, tls=certificates.new_authority(config.cluster_id, []))
-    config = replace(config, worker=_fair_share(max(1, workers), counts["worker"], path.parent))
+    config = replace(config, worker=sizing.share_in_cluster(machine, max(1, workers), counts["worker"]))
     config = configure.with_settings(config, settings)
     if (external := config.external).ray_address:
         folder = external.ray_directory or str(path.parent / "ray-workers")
@@ -209,25 +204,6 @@ def _placed(config: Config, counts: Mapping[Role, int], workers: int, drivers: i
 
 def _with_drivers(node: Node, drivers: int) -> Node:
     return replace(node, drivers=drivers) if node.role == "head" else node
-
-
-def _fair_share(workers: int, nodes: int, directory: Path) -> WorkerSettings:
-    for_workers = 0.8 * _memory_bytes() - _OTHER_NODES_BYTES - nodes * _RAY_NODE_BYTES
-    memory = for_workers / workers - _IDLE_WORKER_BYTES
-    disk = shutil.disk_usage(directory).free / 4  # for caches, as much for tiles, and the rest for the store
-    return WorkerSettings(
-        cores=len(os.sched_getaffinity(0)) / workers,
-        memory_bytes=int(min(max(memory, 128 * MIB), 4 * GIB)),
-        cache_bytes=int(min(disk / workers, WorkerSettings().cache_bytes)),
-        tile_bytes=int(min(max(disk / workers, MIB), WorkerSettings().tile_bytes)),
-        share_cache=True,
-    )
-
-
-def _memory_bytes() -> int:
-    with contextlib.suppress(OSError, ValueError):  # a container's limit, or "max"
-        return min(psutil.virtual_memory().total, int(Path("/sys/fs/cgroup/memory.max").read_text()))
-    return psutil.virtual_memory().total
 
 
 def _addressed(role: Role, addresses: Sequence[str]) -> list[Node]:

@@ -125,7 +125,7 @@ class Worker:
         most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
         resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))  # a few for each peer
         self._equipment = _equip(self._config, site)
-        self._confirmations = confirming.Confirmations(self._equipment, self._config.worker.memory_bytes)
+        self._confirmations = confirming.Confirmations(self._equipment, self._config.worker.working_bytes)
         self._derivations = Derivations(self._equipment)
         self._steps = StepJobs(self._config, self._equipment, site.directory, lambda: self.member)
         self._copier = Copier(self._equipment.tiles, self._equipment.store, self._runs_short_job_besides)
@@ -156,7 +156,7 @@ class Worker:
             protocol=PROTOCOL,
             cores=site.cores,
             rate=rate,
-            memory_bytes=self._config.worker.memory_bytes,
+            memory_bytes=self._config.worker.working_bytes,
             kernel=kernel.name(),
         )
 
@@ -351,7 +351,7 @@ def _server(
 
 def _equip(config: Config, site: Site) -> Equipment:
     threads, directory = threads_for(site.cores), site.directory
-    budget, cores = MemoryBudget(config.worker.memory_bytes, threads), Cores(threads)
+    budget, cores = MemoryBudget(config.worker.working_bytes, threads), Cores(threads)
     store, demand = Store(config, deadline_s=STORE_DEADLINE_S), Demand(threads)
     key = config.secrets.pool_key
     for_pieces = http.HttpClient(key, None).unbounded() if peers.plain_paths(config) else None

@@ -14,6 +14,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from kinmul.config import Config, Node, Role, require_in_range
+from kinmul.ops import sizing
 from kinmul.supervision import logs, ports
 from kinmul.supervision.children import NodeFailed
 
@@ -48,7 +49,7 @@ def identify(
     name: str | None,
     host: str | None,
     port: int | None,
-    workers: int,
+    workers: int | None,
 ) -> Node:
     """The listed node that is meant, or a new worker."""
     listed = config.nodes_of(role)
@@ -57,7 +58,9 @@ def identify(
         if config.external.ray_address:
             raise NodeFailed("this cluster's workers run on your own Ray; add a machine with `ray start`")
         host = host or _own_address(config)
-        node = Node(name=name or _worker_name(host, directory), role=role, host=host, port=0, workers=workers)
+        name = name or _worker_name(host, directory)
+        workers = workers or _usual_workers(config, directory, name)
+        node = Node(name=name, role=role, host=host, port=0, workers=workers)
         free = ports.first_free(range(FIRST_WORKER_PORT, 10_000, ports.BLOCK), len(node.ports))
         return replace(node, port=port or next(free))
     if host or port:
@@ -67,6 +70,16 @@ def identify(
         known = ", ".join(f"{node.name} at {node.host}" for node in listed) or "none"
         raise NodeFailed(f"cannot tell which {role} this is; pass --name. The configuration lists {known}")
     return meant[0]
+
+
+def _usual_workers(config: Config, directory: Path, name: str) -> int:
+    """A node that has run a single worker keeps to that, since more would have other names.
+
+    The worker's quarantine goes by its name, and so does the ledger's list of witnesses.
+    """
+    if (directory / name / "tiles").exists():
+        return 1
+    return sizing.workers_of_node(sizing.Machine.here(directory), config.worker)
 
 
 def _own_address(config: Config) -> str:

@@ -92,11 +92,11 @@ async def start_worker(placement: Placement) -> "Worker":
     site.directory.mkdir(parents=True, exist_ok=True)
     os.chdir(site.directory)
     logs.configure(site.name, "worker")
-    memory_bytes = ceiling.begin(site.directory, placement.start, config.worker.memory_bytes)
+    memory_bytes = ceiling.begin(site.directory, placement.start, config.worker.working_bytes)
     worker = Worker(replace(config, worker=replace(config.worker, memory_bytes=memory_bytes)), site)
     await worker.start()
     # Plans suit the smallest worker, so one that has learnt of a shortage would slow every job by saying so.
-    worker.member = replace(worker.member, memory_bytes=config.worker.memory_bytes)
+    worker.member = replace(worker.member, memory_bytes=config.worker.working_bytes)
     if placement.config:
         looks = site.directory.parent, max(_SETTLE_S, config.policy.erase_within_s / 4), worker.look_after
         threading.Thread(target=_empty_vacant_caches, args=looks, daemon=True).start()
@@ -111,10 +111,17 @@ def _on_own_node(placement: Placement) -> tuple[Config, "Site"]:
     node, ip = setup.node, socket.gethostbyname(setup.node.host)
     machine = node.name if ip_address(ip).is_loopback else ip  # on loopback, nodes stand for machines
     port, directory = node.port + node.worker_names.index(name), Path(setup.directory, name)
-    cores = setup.config.worker.cores or len(os.sched_getaffinity(0)) / node.workers
     former = former_workers(node, directory.parent) if name == node.worker_names[0] else ()
     return setup.config, Site(
-        name, machine, setup.node_start, ip, port, directory, cores, former=former, rack=node.rack
+        name,
+        machine,
+        setup.node_start,
+        ip,
+        port,
+        directory,
+        setup.config.worker.cores,
+        former=former,
+        rack=node.rack,
     )
 
 

@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from kinmul.config import Config, Node
 from kinmul.engine import stock
 from kinmul.engine.messages import LEAVE_S, Status
+from kinmul.ops import sizing
 from kinmul.ops.nodes import ray_node
 from kinmul.ops.nodes.ray_node import START_S, Drivers, Setup
 from kinmul.supervision import ports
@@ -37,6 +38,11 @@ _FAILED_STARTS = 5
 
 
 def run(config: Config, node: Node, directory: Path) -> None:
+    share = sizing.share_in_node(sizing.Machine.here(directory), node.workers, config.worker)
+    config = replace(config, worker=share)
+    log.info(
+        "Workers: %d, each with %.3g cores and %d MiB.", node.workers, share.cores, share.memory_bytes >> 20
+    )
     for folder in former_workers(node, directory):
         empty_cache(folder)  # nobody would expire it
     for name in node.worker_names:

@@ -36,7 +36,7 @@ class Confirmations:
     That answer holds only while the store has the chunk: a restore puts another store at the same address.
     """
 
-    def __init__(self, equipment: Equipment, memory_bytes: int = WorkerSettings().memory_bytes) -> None:
+    def __init__(self, equipment: Equipment, memory_bytes: int = WorkerSettings().working_bytes) -> None:
         self._equipment, self._memory_bytes = equipment, memory_bytes
         self._rooms = (
             Room(memory_bytes // 8),
