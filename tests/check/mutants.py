@@ -142,14 +142,14 @@ _BUGS = {
             "inverse_of(primes[i], primes[j])",
             "bytes",
         ),
+        "negative raw entries are lost": (
+            "count - at), INT32_MAX)",
+            "count - at), INT32_MAX - 1)",
+            "raw missing",
+        ),
         "inverse is transposed": ("matrix[row * size + i] = x <", "matrix[i * size + row] = x <", "spares"),
     },
     "arithmetic/kernel/operand.py": {
-        "negative raw entries are lost": (
-            "(entries >> 30) * np.int32(WIDE)",
-            "(entries >> 30) * entries",
-            "raw missing",
-        ),
         "dosage counts carriers": (
             "DOSAGE: GenotypeCoding = (0, 1, 2, 0)",
             "DOSAGE: GenotypeCoding = (0, 1, 1, 0)",

@@ -7,13 +7,15 @@ shared. journal/screening-kinship.md has the proof.
 """
 
 import math
+from collections.abc import Iterator
 
 import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.analyses.interface import ExactTile
+from kinmul.arithmetic import kernel
 
-_STEP = 1 << 16  # entries at a time, so that the temporaries stay in the cache
+_STEP = 1 << 16  # pairs at a time, so that the temporaries stay in the cache
 # Two machines recount a pair in about the time that the other products take for so many entries.
 ENTRIES_PER_RECOUNT = 64
 
@@ -48,18 +50,27 @@ def survivors(
     # A first pass takes the mean of the two reaches for the lesser, so that rows and columns come apart.
     bar_a = ((2 * (norm_a - lost_a) - reach_a) // 4).astype(np.int32)
     bar_b = ((2 * (norm_b - lost_b) - reach_b) // 4).astype(np.int32)
-    product, step = tile.unpadded[0], max(1, _STEP // len(tile.columns))
-    found, count = [np.empty((0, 2), np.intp)], 0
-    for top in range(0, len(tile.rows), step):
-        near = product[top : top + step] - bar_b >= bar_a[top : top + step, None]
-        if not near.any():
-            continue
-        i, j = np.divmod(np.flatnonzero(near) + top * len(tile.columns), len(tile.columns))
+    product, found, count = tile.unpadded[0], [np.empty((0, 2), np.intp)], 0
+    for near in _reaching_in_parts(product, bar_a, bar_b):
+        i, j = near.T
         least = norm_a[i] - lost_b[j] + norm_b[j] - lost_a[i] - 2 * product[i, j].astype(np.int64)
         kept = least <= np.minimum(reach_a[i], reach_b[j])
         if within:
             kept &= i + tile.rows.start < j + tile.columns.start
-        found.append(np.stack([i[kept], j[kept]], axis=1))
+        found.append(near[kept])
         if (count := count + len(found[-1])) > most:
             return None
     return np.concatenate(found)
+
+
+def _reaching_in_parts(
+    product: kernel.Entries, of_rows: NDArray[np.int32], of_columns: NDArray[np.int32]
+) -> Iterator[NDArray[np.intp]]:
+    """Yields the pairs that reach their bars, in order. They are nearly always few enough for one part."""
+    if (pairs := kernel.reaching(product, (of_rows, of_columns), max(_STEP, len(of_columns)))) is not None:
+        yield pairs
+        return
+    half = len(of_rows) // 2
+    yield from _reaching_in_parts(product[:half], of_rows[:half], of_columns)
+    for pairs in _reaching_in_parts(product[half:], of_rows[half:], of_columns):
+        yield pairs + np.array([half, 0])

@@ -18,7 +18,6 @@ from kinmul.arithmetic.kernel.operand import (
     MOST_REACH,
     WIDE,
     height,
-    signed,
     some_markers,
     term_reach,
 )
@@ -105,7 +104,7 @@ def raw_product(
     """The reply at a point on the grid, which is a block of the table as it is."""
     shares = Share([left], [1], codings[0]), Share([right], [1], codings[1])
     entries = kernel.product(*shares, markers, WIDE, stop).view(np.int32)
-    return signed(entries) if min(*codings[0], *codings[1]) < 0 or KING in codings else entries
+    return kernel.signed(entries) if min(*codings[0], *codings[1]) < 0 or KING in codings else entries
 
 
 def weighted_reply(

@@ -25,7 +25,6 @@ from kinmul.arithmetic.kernel.operand import (
     height,
     is_king,
     residue_type,
-    signed,
     some_markers,
     term_reach,
     weighted_reach,
@@ -134,7 +133,7 @@ class Native:
         ways = [self._by_bits(left, right, markers, WIDE)]
         ways += () if is_king(left, right) else self._by_amx(left, right, markers, WIDE)
         way = min(ways, key=lambda way: (way.how.form is not prefer, way.price))
-        return signed(self._multiply(way, left, right, markers, stop, levels))
+        return self.signed(self._multiply(way, left, right, markers, stop, levels))
 
     def reorder(self, rows: Rows, start: int, end: int, order: NDArray[np.int32]) -> Packed:
         addressed = AddressedRows([some_markers(rows, start, end)], end - start)
@@ -175,7 +174,7 @@ class Native:
         way = _Way(Arithmetic(Form.AMX, WIDE), False, 0)
         for coding, place, values in digits:
             shares = Share([left], [1], coding), Share([right], [1])
-            sums = signed(self._multiply(way, *shares, markers, stop, values=values))
+            sums = self.signed(self._multiply(way, *shares, markers, stop, values=values))
             for band in _even(len(out), max(1, (1 << 15) // out.shape[1])):  # which stays in the cache
                 out[band] += sums[band] * np.int64(256**place)
         return out
@@ -230,6 +229,26 @@ class Native:
         inputs = CPieces(library.address(each), len(flat), out.shape[1], out.itemsize)
         library.call(self.path, "combine", arithmetic, centred, len(out), inputs, library.residues_of(out))
         return out
+
+    def signed(self, residues: NDArray[np.integer]) -> NDArray[np.int32]:
+        if not residues.flags.c_contiguous:
+            return portable.signed(residues)
+        entries = residues.view(np.int32)
+        library.call(self.path, "signed", library.residues_of(entries), entries.size)
+        return entries
+
+    def reaching(
+        self, entries: Entries, bars: Sequence[NDArray[np.int32]], most: int
+    ) -> NDArray[np.intp] | None:
+        of_rows, of_columns = (np.ascontiguousarray(each, np.int32) for each in bars)
+        shape = len(of_rows), len(of_columns)
+        if entries.dtype != np.int32 or entries.strides[1] != 4 or np.less(entries.shape, shape).any():
+            return portable.reaching(entries, bars, most)
+        found, count = np.empty((most, 2), np.int64), np.array([most], np.int64)
+        library.call(
+            self.path, "reaching", library.residues_of(entries), *shape, of_rows, of_columns, found, count
+        )
+        return found[: count[0]].copy() if count[0] <= most else None
 
     def count_codes(self, packed: Packed) -> NDArray[np.int64]:
         out = np.empty((len(packed), 4), np.int64)

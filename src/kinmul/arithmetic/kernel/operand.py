@@ -148,13 +148,6 @@ class Stop:
             raise Stopped
 
 
-def signed(residues: NDArray[np.integer]) -> NDArray[np.int32]:
-    """Turns residues modulo WIDE, in place, into the numbers nearest to zero that they stand for."""
-    entries = residues.view(np.int32)
-    entries -= (entries >> 30) * np.int32(WIDE)
-    return entries
-
-
 def residue_type(prime: int) -> np.dtype:
     """The narrowest unsigned type that holds every residue."""
     return np.min_scalar_type(prime - 1)

@@ -23,7 +23,6 @@ from kinmul.arithmetic.kernel.operand import (
     height,
     is_king,
     residue_type,
-    signed,
     some_markers,
     term_reach,
     weighted_reach,
@@ -152,6 +151,24 @@ def combine(matrix: NDArray[np.int64], pieces: Sequence[Residues], prime: int) -
         columns = np.array([piece[start : start + step] for piece in pieces], np.float64)
         out[:, start : start + step] = (factors @ columns).astype(np.int64) % prime
     return out
+
+
+def signed(residues: NDArray[np.integer]) -> NDArray[np.int32]:
+    """Turns residues modulo WIDE, in place, into the numbers nearest to zero that they stand for."""
+    entries = residues.view(np.int32)
+    entries -= (entries >> 30) * np.int32(WIDE)
+    return entries
+
+
+def reaching(entries: Entries, bars: Sequence[NDArray[np.int32]], most: int) -> NDArray[np.intp] | None:
+    """Returns the (row, column) of each entry that is at least its row's bar plus its column's, in order.
+
+    Entries beyond the bars are left out. It returns None if there are over `most`. An entry less its column's
+    bar must fit 32 bits.
+    """
+    of_rows, of_columns = bars
+    reaches = entries[: len(of_rows), : len(of_columns)] - of_columns >= of_rows[:, None]
+    return np.argwhere(reaches) if np.count_nonzero(reaches) <= most else None
 
 
 def count_codes(packed: Packed) -> NDArray[np.int64]:

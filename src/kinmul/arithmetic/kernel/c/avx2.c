@@ -64,7 +64,9 @@ INLINE void narrow_to_bytes(void *to, vec x) {
     _mm_storeu_si64(to, _mm_packus_epi16(words_of(x), words_of(x)));
 }
 INLINE void narrow_to_words(void *to, vec x) { _mm_storeu_si128(to, words_of(x)); }
+INLINE int any_at_least(vec x, vec bars) { return OP(movemask_epi8)(OP(cmpgt_epi32)(bars, x)) != -1; }
 
+#include "bars.h"
 #include "combine.h"
 #include "product.h"
 #include "residues.h"

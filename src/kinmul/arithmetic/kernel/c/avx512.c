@@ -49,7 +49,9 @@ INLINE vec widen_bytes(const void *from) { return OP(cvtepu8_epi32)(_mm_loadu_si
 INLINE vec widen_words(const void *from) { return OP(cvtepu16_epi32)(_mm256_loadu_si256(from)); }
 INLINE void narrow_to_bytes(void *to, vec x) { _mm_storeu_si128(to, OP(cvtepi32_epi8)(x)); }
 INLINE void narrow_to_words(void *to, vec x) { _mm256_storeu_si256(to, OP(cvtepi32_epi16)(x)); }
+INLINE int any_at_least(vec x, vec bars) { return OP(cmpge_epi32_mask)(x, bars) != 0; }
 
+#include "bars.h"
 #include "combine.h"
 #include "product.h"
 #include "residues.h"

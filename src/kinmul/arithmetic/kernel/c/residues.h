@@ -95,3 +95,12 @@ int ENTRY(reduce)(const struct residues *in, int64_t modulus, int64_t prime, con
                        length - at);
     return DONE;
 }
+
+/* Turns residues modulo 2³¹ - 1, in place, into the numbers nearest to zero that they stand for. */
+int ENTRY(signed)(const struct residues *entries, int64_t count) {
+    for (int64_t at = 0; at < count; at += LANES) {
+        vec x = centre(load_residues(entries, 0, at, count - at), INT32_MAX);
+        store_residues(entries, 0, at, x, count - at);
+    }
+    return DONE;
+}
