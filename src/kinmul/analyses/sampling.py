@@ -42,7 +42,6 @@ MOST_MARKERS = 1 << 23  # so that P stays within ±2²⁷
 SEED_BYTES = 32
 LN2 = Fraction(693148, 10**6)  # rounded up
 _PIECE = 1 << 14  # markers that are gathered at a time, so that the kernel's copy stays in the L2 cache
-_STEP = 1 << 16  # entries at a time, for the same reason
 
 
 class Criterion(NamedTuple):
@@ -136,10 +135,8 @@ class Drawn:
             total += sum_row_terms(some_markers(rows, start, start + len(own)), own)
         return total
 
-    def survivors(
-        self, product: NDArray[np.signedinteger], margins: Sequence[NDArray[np.int64]], least: int
-    ) -> NDArray[np.bool_]:
-        """Whether each pair may be kept, from P and both sides' B. `least` is the criterion's."""
+    def bars(self, margins: Sequence[NDArray[np.int64]], least: int) -> list[NDArray[np.int32]]:
+        """From both sides' B and from T. A pair may be kept if its P reaches the sum of its two bars."""
         sampling = self.sampling
         cut = math.floor(UNIT * (sampling.mu * least - UNIT * sampling.bits * LN2) / sampling.lam)
         # Each sample takes half of the cut, rounded down. A bar that the clipping raises is so low that the
@@ -148,11 +145,7 @@ class Drawn:
             ((min(cut, 1 << 60) // 2 - each) // UNIT).clip(-1 << 29, 1 << 28).astype(np.int32)
             for each in margins
         )
-        may, step = np.empty((len(left), len(right)), bool), max(1, _STEP // len(right))
-        for top in range(0, len(left), step):
-            bars = left[top : top + step, None]
-            np.greater(product[top : top + len(bars), : len(right)] - right, bars, out=may[top : top + step])
-        return may
+        return [left + 1, right]
 
     def _within(self, markers: range) -> list[_Piece]:
         return [piece for piece in self._pieces if piece.markers.start in markers]

@@ -62,4 +62,5 @@ def _survivors(
         shares.append(Share([[gathered]], [1], criterion.coding))
         margins.append(drawn.margins([rows], range(markers)))
     product = kernel.product_of_runs(shares[0], shares[1], drawn.levels, stop)
-    return float(drawn.survivors(product, margins, criterion.least).mean())
+    left, right = drawn.bars(margins, criterion.least)
+    return float(np.mean(product >= left[:, None] + right))

@@ -37,6 +37,7 @@ from kinmul.protocol.tasks import (
     Hold,
     JobAssignment,
     Load,
+    Pilot,
     Report,
 )
 from kinmul.protocol.tiles import Copy, Select
@@ -48,6 +49,7 @@ from kinmul.worker.inputs.cache import DiskCache, Recent
 from kinmul.worker.inputs.rows import Inputs
 from kinmul.worker.requests import confirming, selecting
 from kinmul.worker.requests.deriving import Derivations
+from kinmul.worker.requests.piloting import Pilots
 from kinmul.worker.resources.heap import Heap
 from kinmul.worker.resources.pulse import Pulse
 from kinmul.worker.resources.room import Room
@@ -127,6 +129,7 @@ class Worker:
         self._equipment = _equip(self._config, site)
         self._confirmations = confirming.Confirmations(self._equipment, self._config.worker.working_bytes)
         self._derivations = Derivations(self._equipment)
+        self._pilots = Pilots(self._equipment)
         self._steps = StepJobs(self._config, self._equipment, site.directory, lambda: self.member)
         self._copier = Copier(self._equipment.tiles, self._equipment.store, self._runs_short_job_besides)
         self._watch = watching.Watch(site.name, self._equipment.peers.probe, site.cores)
@@ -195,6 +198,9 @@ class Worker:
         if method in ("derive-chunk", "derive"):  # protocol 17 uses the second, and takes no counts
             derivation = msgspec.msgpack.decode(payload, type=Derive)
             return await self._derivations.derive(derivation, counted=method != "derive")
+        if method == "pilot":
+            pilot = msgspec.msgpack.decode(payload, type=Pilot)
+            return msgspec.msgpack.encode(await self._pilots.answer(pilot))
         if method == "archive":
             return msgspec.msgpack.encode(
                 await self._copier.answer(msgspec.msgpack.decode(payload, type=Copy))

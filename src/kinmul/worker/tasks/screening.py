@@ -15,10 +15,11 @@ from numpy.typing import NDArray
 
 from kinmul.analyses import grm_screen, screen
 from kinmul.analyses.interface import ExactTile
+from kinmul.arithmetic import kernel
 from kinmul.arithmetic.kernel import Entries
 from kinmul.arithmetic.kernel.pairs import count_pairs, multiply_pairs
 from kinmul.planning import planner
-from kinmul.planning.plan import Product, Request
+from kinmul.planning.plan import Request
 from kinmul.worker.resources.turns import Effort, Threads
 from kinmul.worker.tasks import marker_counts, products, sampled
 from kinmul.worker.tasks.context import JobContext
@@ -29,19 +30,16 @@ async def finish(
 ) -> tuple[list[Entries], ExactTile]:
     """The products that the tile's checker needs, and what its reducer is given."""
     plan, sent = context.plan, list(tile.products)
-    multiply = partial(
-        products.of_bands, context, bands=_bands(context, tile), effort=effort, threads=threads
-    )
     if plan.sampling:
         if (recounted := await _recount_sampled(context, tile, threads, effort)) is not None:
             return sent, dataclasses.replace(tile, recounted=recounted)
-        sent += await multiply(_full_products(context)[:1])
+        sent += await other_products(context, tile, slice(1), threads, effort)
         tile = dataclasses.replace(tile, products=sent[1:])
     if len(sent) == plan.most_products:
         return sent, tile
-    if (recounted := await _recount(context, tile, threads, effort)) is not None:
+    if (recounted := await recount(context, tile, threads, effort)) is not None:
         return sent, dataclasses.replace(tile, recounted=recounted)
-    others = await multiply(_full_products(context)[len(sent) - plan.most_products :])
+    others = await other_products(context, tile, slice(len(sent) - plan.most_products, None), threads, effort)
     return sent + others, dataclasses.replace(tile, products=[*tile.products, *others])
 
 
@@ -54,12 +52,11 @@ async def _recount_sampled(
     def survivors() -> NDArray[np.intp] | None:
         criterion = reducer.criterion()
         assert criterion
-        may = drawn.survivors(tile.products[0], margins, criterion.least)
-        if reducer.within and tile.rows.stop > tile.columns.start:
-            may = np.triu(may, tile.rows.start - tile.columns.start + 1)
-        if np.count_nonzero(may) > screen.most_survivors(tile):
-            return None
-        return np.column_stack(np.divmod(np.flatnonzero(may), len(tile.columns)))
+        bars, most = drawn.bars(margins, criterion.least), screen.most_survivors(tile)
+        pairs = kernel.reaching(tile.products[0], bars, most)
+        if pairs is None or not reducer.within:
+            return pairs
+        return np.asarray(pairs[pairs[:, 0] + tile.rows.start < pairs[:, 1] + tile.columns.start])
 
     if (pairs := await context.equipment.tile_threads.run(effort, survivors)) is None:
         return None
@@ -67,7 +64,7 @@ async def _recount_sampled(
     return await _count(context, tile, pairs, count, threads, effort)
 
 
-async def _recount(
+async def recount(
     context: JobContext, tile: ExactTile, threads: Threads, effort: Effort
 ) -> NDArray[np.integer] | None:
     """The tile's `recounted`, or None if its other products are quicker."""
@@ -124,7 +121,10 @@ async def _recount_matrix(
     return np.hstack([pairs, sums])
 
 
-def _full_products(context: JobContext) -> tuple[Product, ...]:
+async def other_products(
+    context: JobContext, tile: ExactTile, which: slice, threads: Threads, effort: Effort
+) -> list[Entries]:
+    """Some of the products that the job would have without a minimum."""
     plan = context.plan
     unscreened = Request(
         a=plan.a,
@@ -132,7 +132,8 @@ def _full_products(context: JobContext) -> tuple[Product, ...]:
         reducer=replace(plan.reducer, minimum=None),
         rounding=plan.rounding and replace(plan.rounding, screen=None),
     )
-    return planner.products_of(unscreened)
+    others = planner.products_of(unscreened)[which]
+    return await products.of_bands(context, others, _bands(context, tile), effort, threads)
 
 
 def _bands(context: JobContext, tile: ExactTile) -> list[range]:
