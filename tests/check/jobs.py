@@ -21,6 +21,7 @@ from kinmul.analyses.above import ENTRY
 from kinmul.analyses.grm import RELATIONSHIP
 from kinmul.analyses.kinds import BY_KIND
 from kinmul.analyses.kinship import PAIR
+from kinmul.analyses.sampling import Sampling
 from kinmul.arithmetic import kernel
 from kinmul.arithmetic.kernel import library
 from kinmul.arithmetic.kernel.forms import Form
@@ -35,6 +36,7 @@ from kinmul.worker.resources.turns import Effort
 from kinmul.worker.tasks import auditing, multiplying, tile_tasks
 from kinmul.worker.tasks.context import JobContext
 from tests import matrices
+from tests.check.screens import Screen, counts_of
 
 SAMPLES = 150, 210  # neither fills its last tile, nor its last input chunk
 TILE = 96, 128
@@ -57,6 +59,7 @@ class Job:
     twins: bool = False  # every 40th sample of each cohort is the same person
     form: Form | None = None  # for the kernel, where it would choose another for such small blocks
     spans: bool = False  # the plan splits the markers
+    rate: float = 0  # at which a sampled screen draws common variants
 
 
 # Between them they reach every form of the kernel, and every branch of the encoder and the decoder.
@@ -115,6 +118,16 @@ JOBS = {
     "spans": Job("grid", 2, 2, (0, 3, 4, 5), WORDS, markers=140_001, spans=True),
     "long parity": Job("grid", 2, 2, (0, 1, 2, 7), WORDS, markers=200_001),
 }
+JOBS |= {
+    "sampled": replace(JOBS["screen"], minimum=0.3, rate=0.4),
+    "sampled parity": replace(JOBS["screen parity"], minimum=0.3, rate=0.4, frequency=0.85),
+    "sampled textbook": replace(JOBS["crowded textbook"], minimum=0.3, rate=0.4, copies=1),
+    "sampled spans": replace(JOBS["screen parity"], markers=70_001, rate=0.1, spans=True),
+    "sampled too few": replace(JOBS["screen parity"], rate=0.002),
+    "sampled crowded": replace(JOBS["crowded"], rate=0.5),
+    "sampled above": replace(JOBS["above"], minimum=10_500, rate=0.3),
+    "sampled above most": replace(JOBS["above most"], rate=0.3),
+}
 
 
 @dataclass
@@ -149,7 +162,9 @@ class Rig:
         site = service.Site(node.name, "machine", "start", node.host, node.port, self.folder, cores=2)
         self.equipment = replace(service._equip(config, site), store=self.store)
         rounding = await self._round(keep_counts) if self.job.reducer == "grm" else None
-        self.plan = _plan(self.job, *[await self._keep(codes) for codes in self.codes], rounding)
+        self.plan = _plan(
+            self.job, *[await self._keep(codes) for codes in self.codes], rounding, self._sample()
+        )
         self.context = JobContext("job", 1, msgspec.json.encode(self.plan), self.equipment)
         self.context.roster = dict.fromkeys(
             range(self.plan.workers), Address(node.name, node.host, node.port)
@@ -231,6 +246,12 @@ class Rig:
     def _stored(self, digest: str) -> bytes:
         return self._bytes[digest] or storage.compress(np.zeros(1, np.uint32))  # empty tiles are not kept
 
+    def _sample(self) -> Sampling | None:
+        job = self.job
+        if not job.rate:
+            return None
+        return Screen.of(job.reducer, job.minimum, counts_of(self.codes[1]), job.rate).table
+
     async def _round(self, keep_counts: bool) -> terms.Rounding:
         """B is standardised by A's frequencies, so that tiles are not symmetric and show more bugs."""
         counts = (self.codes[0][:, :, None] == np.arange(4)).sum(axis=0)
@@ -265,12 +286,17 @@ def _draw(job: Job, samples: int) -> np.ndarray:
     return codes.reshape(samples, job.markers)
 
 
-def _plan(job: Job, a: CohortFacts, b: CohortFacts, rounding: terms.Rounding | None) -> Plan:
+def _plan(
+    job: Job, a: CohortFacts, b: CohortFacts, rounding: terms.Rounding | None, sampling: Sampling | None
+) -> Plan:
     reducer = BY_KIND[job.reducer](job.minimum)
     return Plan(
         a=a,
         b=b,
-        products=planner.products_of(Request(a=a, b=b, reducer=reducer, rounding=rounding)),
+        products=planner.products_of(
+            Request(a=a, b=b, reducer=reducer, rounding=rounding, sampling=sampling)
+        ),
+        sampling=sampling or msgspec.UNSET,
         rounding=rounding,
         reducer=reducer,
         scheme="polynomial",

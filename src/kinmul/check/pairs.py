@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.check import library, sums
-from kinmul.check.codings import Coding
+from kinmul.check.codings import ALLELES, Coding
 
 _SCALE = 1 << 20
 _ROWS = 32  # that are taken together, so that they stay in the cache
@@ -75,12 +75,33 @@ def recount(sides: Sequence[Sequence[NDArray[np.uint8]]], pairs: NDArray[np.intp
     return np.column_stack([4 * width - lacking, both, opposite, first_only + both, second_only + both])
 
 
+def multiply(sides: Sequence[Sequence[NDArray[np.uint8]]], pairs: NDArray[np.intp]) -> NDArray[np.int64]:
+    """The table's entry for each pair, as one column. Sides and pairs are as in `recount`."""
+    sides = [[np.ascontiguousarray(part, np.uint8) for part in side] for side in sides]
+    [width] = {part.shape[1] for side in sides for part in side}
+    entries = np.empty((len(pairs), 1), np.int64)
+    if library.path() == "numpy":
+        first, second = ([row for part in side for row in part] for side in sides)
+        for at, (row, column) in enumerate(pairs):
+            entries[at] = ALLELES @ _table(first[row], second[column]) @ ALLELES
+    else:
+        starts = [sums.row_starts(side)[chosen] for side, chosen in zip(sides, pairs.T, strict=True)]
+        wide = library.path() != "avx2" and library.call("runs_vector_popcount")
+        library.call("multiply_pairs_wide" if wide else "multiply_pairs", *starts, len(pairs), width, entries)
+    return entries
+
+
+def _table(first: NDArray[np.uint8], second: NDArray[np.uint8]) -> NDArray[np.intp]:
+    """How often each two codes meet."""
+    a, b = (row[:, None] // np.array([1, 4, 16, 64], np.uint8) % 4 for row in (first, second))
+    return np.bincount((4 * a + b).ravel(), minlength=16).reshape(4, 4)
+
+
 def _tally(first: NDArray[np.uint8], second: NDArray[np.uint8]) -> list[int]:
     """As `tally_pairs` in c/pairs.c."""
-    a, b = (row[:, None] // np.array([1, 4, 16, 64], np.uint8) % 4 for row in (first, second))
-    table = np.bincount((4 * a + b).ravel(), minlength=16).reshape(4, 4)[:3, :3]
+    table = _table(first, second)[:3, :3]
     return [
-        a.size - table.sum(),
+        4 * len(first) - table.sum(),
         table[1, ::2].sum(),
         table[::2, 1].sum(),
         table[1, 1],

@@ -61,8 +61,9 @@ class Scale(NamedTuple):
 
 
 def large_entries(stored: Array, tile: Tile, minimum: float, found: Array | None) -> bool:
-    """`found` has the tile's large entries, if the check has listed them."""
+    """`found` has the tile's large entries and perhaps others, if the check has listed them."""
     if found is not None:
+        found = found[found[:, 2] >= minimum]
         order = np.argsort(found[:, 0] * np.int64(len(tile.columns)) + found[:, 1])
         return _equal(stored, 3, [tile.located(found[order])])
     bands = (_where(entries >= minimum, *tile.samples(some), entries) for some, [entries] in tile.bands())

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from kinmul.check import pairs, terms
+from kinmul.check import pairs, sampled, terms
 from kinmul.check.codings import ALLELES_LESS_ONE
 from kinmul.check.freivalds import TRIALS, Sketch, observed, observed_packed
 from kinmul.check.library import path
@@ -26,6 +26,7 @@ def prove() -> None:
         ("tiles", _weighs_entries),
         ("packed tiles", _weighs_packed),
         ("pairs", _recounts),
+        ("drawn markers", _samples),
     ):
         if not is_right():
             raise WrongSums(
@@ -64,7 +65,23 @@ def _recounts() -> bool:
     a, b = codes = np.random.default_rng(0).integers(0, 4, (2, 333, 4))
     rows, shared = [(codes @ [1, 4, 16, 64]).astype(np.uint8)], (a < 3) & (b < 3)
     wanted = [int(each[shared].sum()) for each in (shared, a * b == 1, abs(a - b) == 2, a == 1, b == 1)]
-    return np.array_equal(pairs.recount([rows, rows], np.array([[0, 1]])), [wanted])
+    found = [count([rows, rows], np.array([[0, 1]])) for count in (pairs.recount, pairs.multiply)]
+    return np.array_equal(np.hstack(found), [[*wanted, int((a * b)[shared].sum())]])
+
+
+def _samples() -> bool:
+    rng, markers = np.random.default_rng(0), 4 * 1100
+    codes, each = (
+        rng.integers(0, 4, (19, markers)),
+        rng.integers(1 - (1 << 23), 1 << 23, (markers, 4), np.int32),
+    )
+    rows, drawn = (
+        [(codes.reshape(19, -1, 4) @ [1, 4, 16, 64]).astype(np.uint8)],
+        rng.permutation(markers) < 1500,
+    )
+    return np.array_equal(
+        sampled.gather(rows, drawn), codes[:, drawn].reshape(19, -1, 4) @ [1, 4, 16, 64]
+    ) and (np.array_equal(sampled.add_terms(rows, each), each[np.arange(markers), codes].sum(axis=1)))
 
 
 def _weighs_terms() -> bool:

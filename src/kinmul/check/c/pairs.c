@@ -60,6 +60,40 @@ __attribute__((target("avx512vpopcntdq"))) void tally_pairs_wide(const uint8_t *
     tally(firsts, seconds, places, pairs, width, out);
 }
 
+/* Each genotype becomes so many set bits. Two of them then meet a · b times, as they are and crosswise. */
+static inline __attribute__((always_inline)) int64_t multiply_words(uint64_t a, uint64_t b) {
+    const uint64_t low = UINT64_MAX / 3;
+    uint64_t any = (b ^ b >> 1) & low, two = b >> 1 & any, first = ((a ^ a >> 1) & low) | (a & ~(a << 1) & ~low);
+    return __builtin_popcountll(first & (any | two << 1)) + __builtin_popcountll(first & (two | any << 1));
+}
+
+/* Σ a · b over the markers of firsts[i] and seconds[i] goes to out[i]. A missing call counts nothing. */
+static inline __attribute__((always_inline)) void multiply(const uint8_t *const *firsts,
+                                                           const uint8_t *const *seconds, int64_t pairs,
+                                                           int64_t width, int64_t *out) {
+    for (int64_t i = 0; i < pairs; i++) {
+        uint64_t a = 0, b = 0;
+        memcpy(&a, firsts[i] + width - width % 8, width % 8), memcpy(&b, seconds[i] + width - width % 8, width % 8);
+        int64_t sum = multiply_words(a, b);
+        for (int64_t at = 0; at < width / 8; at++) {
+            memcpy(&a, firsts[i] + 8 * at, 8), memcpy(&b, seconds[i] + 8 * at, 8);
+            sum += multiply_words(a, b);
+        }
+        out[i] = sum;
+    }
+}
+
+__attribute__((target("popcnt"))) void multiply_pairs(const uint8_t *const *firsts, const uint8_t *const *seconds,
+                                                      int64_t pairs, int64_t width, int64_t *out) {
+    multiply(firsts, seconds, pairs, width, out);
+}
+
+__attribute__((target("avx512vpopcntdq"))) void multiply_pairs_wide(const uint8_t *const *firsts,
+                                                                    const uint8_t *const *seconds,
+                                                                    int64_t pairs, int64_t width, int64_t *out) {
+    multiply(firsts, seconds, pairs, width, out);
+}
+
 /* Adds table[stride · marker + 4 · first code + second code] over all markers, for each pair. A summand's low
  * ten bits are added up in out[2 · pair + 1], and the rest of it in out[2 · pair]. */
 void add_summands(const uint8_t *const *firsts, const uint8_t *const *seconds, int64_t pairs,

@@ -98,7 +98,10 @@ async def _compare(
     def repeats_itself() -> bool:
         return is_right(own_piece()) and finishing.searches_agree(plan, disputed.tag, products)
 
-    if not await threads.run(effort, repeats_itself):
+    sound = await threads.run(effort, repeats_itself)
+    if sound and plan.sampling:  # whose checker searches the tile as it is packed
+        sound = bool(await finishing.judge(context, tile, await threads.run(effort, own_piece), effort))
+    if not sound:
         return Ending(status="error", detail=f"tile {tile} changes when it is reduced and stored. {_REMEDY}")
     return Ending(status="done" if await threads.run(effort, partial(is_right, disputed)) else "wrong")
 

@@ -15,6 +15,7 @@ from kinmul.analyses.centring import Centring
 from kinmul.analyses.sampling import Classes, Drawn
 from kinmul.check.codings import Coding
 from kinmul.check.freivalds import Sketch
+from kinmul.check.sampled import Draw
 from kinmul.data.chunks import digest
 from kinmul.planning.memory import MemoryBudget, tile_task_bytes
 from kinmul.planning.plan import Plan
@@ -105,6 +106,8 @@ class JobContext:
         self.marker_counts = b""  # once they are tested
         self.classifying = asyncio.Lock()
         self.classes: Classes | None = None  # of the markers, for a sampled screen
+        self.drawing = asyncio.Lock()
+        self.checks_draw: Draw | None = None  # once the check has proved that screen's table
         self.awaited: dict[int, Awaited] = {}  # by tile, from its check's preparation until its test
         self._sides: list[Input] = []
         self.drawn: Drawn | None = None  # the maker's version of a sampled screen's draw

@@ -36,7 +36,7 @@ async def finish(
     if tile is None:
         return Finished(await equipment.tile_threads.run(effort, lambda: pack(plan, products, b"")))
     products[0] = equipment.drill.decoded(products[0])
-    if plan.reducer.least_entry > 0:
+    if plan.least_entry > 0:
         return await (threads or equipment.tile_threads).run(effort, lambda: _select(context, tile, products))
     products, reduced = await reducing.make(context, tile, products, effort, threads)
     return await equipment.tile_threads.run(
@@ -62,13 +62,13 @@ def _store(
 async def check(context: JobContext, tile: int, piece: Piece, effort: Effort) -> str | None:
     """The hash of a sound tile's entries, or None. An expanded tile is freed when this returns."""
     try:
-        entries = await _check(context, tile, piece, effort)
+        entries = await judge(context, tile, piece, effort)
     except Unreadable:
         return None
     return (entries or "") if context.equipment.drill.verdict(entries is not None) else None
 
 
-async def _check(context: JobContext, tile: int, piece: Piece, effort: Effort) -> str | None:
+async def judge(context: JobContext, tile: int, piece: Piece, effort: Effort) -> str | None:
     """Freivalds' test cannot cover a reducer, so this machine must come to the stored bits by itself."""
     plan, threads = context.plan, context.equipment.tile_threads
 
@@ -80,12 +80,17 @@ async def _check(context: JobContext, tile: int, piece: Piece, effort: Effort) -
             restating.require_right(plan.reducer, exact, reduced)
         return entries
 
-    if plan.reducer.least_entry > 0:
-        [packed], room = bit_packed(plan, piece), most_large(math.prod(plan.tile_shape))
-        if outcome := await sketching.passes_packed(context, tile, packed, room, effort):
+    packed = bit_packed(plan, piece) if plan.sampling or plan.least_entry > 0 else []
+    if len(packed) == 1:
+        room = most_large(math.prod(plan.tile_shape))
+        if outcome := await sketching.passes_packed(context, tile, packed[0], room, effort):
             if not outcome.passed:
                 return None
-            return await threads.run(effort, partial(reduce, reducing.of_large(context, tile, outcome.large)))
+            if plan.sampling:
+                exact = await reducing.of_survivors(context, tile, outcome, effort)
+            else:
+                exact = reducing.of_large(context, tile, outcome.found)
+            return await threads.run(effort, partial(reduce, exact))
     products = await threads.run(effort, lambda: unpack(plan, piece))
     if not await sketching.passes(context, tile, products, effort):
         return None
@@ -97,7 +102,7 @@ async def _check(context: JobContext, tile: int, piece: Piece, effort: Effort) -
 
 def searches_agree(plan: Plan, tag: Tag, products: Products) -> bool:
     """For an audit: whether a maker's pass and a checker's, run here, find what the product holds."""
-    if (minimum := plan.reducer.least_entry) <= 0:
+    if (minimum := plan.least_entry) <= 0:
         return True
     [entries], parcel = products, Parcel(products, minimum)
     weights, room = [freivalds.fresh_weights(size) for size in entries.shape], most_large(entries.size)

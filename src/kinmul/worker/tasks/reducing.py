@@ -48,13 +48,24 @@ async def reduce(context: JobContext, tile: int, products: Products, effort: Eff
 
 async def as_checked(context: JobContext, tile: int, products: Products, effort: Effort) -> ExactTile:
     """What the reducer is given, by the check's own screens and counts."""
-    exact = await _exact(context, tile, products, effort)
-    if context.plan.model:
+    plan = context.plan
+    if plan.sampling and len(products) == 1:
+        return await of_survivors(context, tile, products[0], effort)
+    exact = await _exact(context, tile, products[1:] if plan.sampling else products, effort)
+    if plan.model:
         return await Checker(context, effort).finish(exact, tile)
-    if len(products) < context.plan.most_products:
-        recounted = await sketching.recount(context, tile, products[0], exact.counts, effort)
+    if len(products) < plan.most_products:
+        recounted = await sketching.recount(context, tile, exact.products[0], exact.counts, effort)
         return replace(exact, recounted=recounted)
     return exact
+
+
+async def of_survivors(
+    context: JobContext, tile: int, sampled: Entries | sketching.Searched, effort: Effort
+) -> ExactTile:
+    """As `as_checked`, from a sampled product that has passed."""
+    recounted = await sketching.recount_sampled(context, tile, sampled, effort)
+    return replace(await _exact(context, tile, [], effort), recounted=recounted)
 
 
 def of_large(

@@ -33,7 +33,9 @@ def _is_right(reducer: Reducer, exact: ExactTile, stored: NDArray[np.generic]) -
     tile = reductions.Tile(exact.rows, exact.columns, exact.markers, exact.products)
     kind, minimum, recounted = reducer.kind, reducer.minimum, exact.recounted
     if kind == "above":
-        return reductions.large_entries(stored, tile, minimum or 0, exact.large)
+        return reductions.large_entries(
+            stored, tile, minimum or 0, exact.large if recounted is None else recounted
+        )
     if kind == "kinship" and isinstance(reducer, KinshipReducer):
         wanted = reductions.Selection(
             minimum, reducer.within, reducer.newcomers, reducer.rounded_twice is True

@@ -14,18 +14,25 @@ import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.analyses.grm import GrmReducer
-from kinmul.check import codings, freivalds, matrix, rows, terms
+from kinmul.check import codings, freivalds, matrix, rows, sampled, terms
 from kinmul.check.codings import Coding
 from kinmul.check.freivalds import Expectation, Sketch
-from kinmul.check.pairs import candidates
+from kinmul.check.inequalities import Goal
+from kinmul.check.pairs import candidates, multiply
 from kinmul.check.pairs import recount as recount_pairs
 from kinmul.check.sums import Sums
+from kinmul.errors import KinmulError
 from kinmul.planning.memory import RECOUNTED_CHUNKS
 from kinmul.worker.resources.turns import Effort
-from kinmul.worker.tasks import marker_counts
+from kinmul.worker.tasks import marker_classes, marker_counts
 from kinmul.worker.tasks.context import ANY_JOB, Awaited, JobContext, SketchKey
 
 CHUNKS_AT_ONCE = 8
+DRAWN: tuple[
+    Coding, ...
+] = ()  # in place of a view's codings: those of the sampled screen, at the drawn markers
+
+Count = Callable[..., NDArray[np.int64]]  # as `check.pairs.recount`
 
 
 @dataclass(frozen=True)
@@ -43,10 +50,39 @@ def tile_rows(context: JobContext, tile: int) -> tuple[range, range]:
     return rows.of_tile(tile, (down * plan.block_shape[0], across * plan.block_shape[1]), plan.b.samples)
 
 
-async def required(
+async def required(context: JobContext, effort: Effort, markers: range) -> list[Required]:
+    """What these markers add to each of a tile's coded products."""
+    if context.plan.sampling:
+        return [Required((DRAWN, DRAWN), (await _draw(context, effort)).expected)]
+    return await _unsampled(context, effort, markers)
+
+
+async def _draw(context: JobContext, effort: Effort) -> sampled.Draw:
+    """The table and the seeds are one coordinator's work, so each checker proves the table for itself."""
+    plan, sampling = context.plan, context.plan.sampling
+    assert sampling and plan.reducer.minimum is not None
+    async with context.drawing:
+        if context.checks_draw is None:
+            goal, classes = (
+                Goal.of(plan.reducer.kind, plan.reducer.minimum),
+                await marker_classes.fetch(context, effort),
+            )
+            table, cohorts = ((sampling.lam, sampling.mu), sampling.lines), (plan.a.digest, plan.b.digest)
+            make = partial(sampled.Draw, goal, *table, classes, sampling.seeds, cohorts)
+            try:
+                context.checks_draw = await context.equipment.tile_threads.run(effort, make)
+            except ValueError as error:
+                raise KinmulError(
+                    f"the job's sampled screen could lose a pair, since {error}; submit it again, and tell "
+                    "the operator, since a coordinator's memory may be faulty"
+                ) from None
+    return context.checks_draw
+
+
+async def _unsampled(
     context: JobContext, effort: Effort, markers: range, *, completed: bool = False
 ) -> list[Required]:
-    """What these markers add to each of a tile's products. A screened tile has one, unless `completed`."""
+    """The products over all markers. A screened tile has one of them, unless `completed`."""
     plan, each = context.plan, codings.EACH_GENOTYPE
     has_missing = plan.a.missing + plan.b.missing > 0
     pairs = codings.required(plan.reducer.kind, has_missing=has_missing, centred=not plan.rounding)
@@ -105,9 +141,27 @@ async def passes(
     context: JobContext, tile: int, products: list[NDArray[np.signedinteger]], effort: Effort
 ) -> bool:
     """Freivalds' test of each of a tile's products."""
+    markers = range(context.plan.markers)
+    if context.plan.sampling:
+        first, *products = products  # the others come only with a crowded tile
+        sound = await _passes_by_bands(
+            context, tile, await required(context, effort, markers), [first], effort
+        )
+        if not (sound and products):
+            return sound
     if context.plan.splits_markers:
         return await _passes_by_spans(context, tile, products, effort)
-    wanted = await required(context, effort, range(context.plan.markers), completed=len(products) > 1)
+    wanted = await _unsampled(context, effort, markers, completed=len(products) > 1)
+    return await _passes_by_bands(context, tile, wanted, products, effort)
+
+
+async def _passes_by_bands(
+    context: JobContext,
+    tile: int,
+    wanted: list[Required],
+    products: list[NDArray[np.signedinteger]],
+    effort: Effort,
+) -> bool:
     for product, entries in zip(wanted, products, strict=True):
         left, right = await _tile_sketches(context, tile, product, effort)
         test = partial(freivalds.passes, entries, left, right, product.expected)
@@ -146,26 +200,29 @@ async def _awaited(context: JobContext, tile: int, effort: Effort, *, completed:
         return await context.equipment.tile_threads.run(effort, partial(product.expected, left, right))
 
     for markers in _spans(context):
-        wanted = await required(context, effort, markers, completed=completed)
+        wanted = await _unsampled(context, effort, markers, completed=completed)
         totals = totals + np.array([await part(each, markers) for each in wanted], object)
     return Awaited(weights, totals.tolist())
 
 
 class Searched(NamedTuple):
     passed: bool
-    large: NDArray[np.int32]  # as in `ExactTile`
+    found: NDArray[np.int32]  # the large entries as in `ExactTile`, or a sampled screen's survivors
 
 
 async def passes_packed(
     context: JobContext, tile: int, packed: Sequence[NDArray[np.integer]], room: int, effort: Effort
 ) -> Searched | None:
     """Freivalds' test of a tile's only product as it is packed. None if it must be expanded after all."""
-    if context.plan.splits_markers:
+    if context.plan.splits_markers and not context.plan.sampling:
         return None
     [product] = await required(context, effort, range(context.plan.markers))
     left, right = await _tile_sketches(context, tile, product, effort)
 
     def test() -> Searched | None:
+        if draw := context.checks_draw:
+            found = draw.search(packed, *_bands(left, right))
+            return found and Searched(*found)
         minimum = context.plan.reducer.least_entry
         seen = freivalds.observed_packed(packed, left.weights, right.weights, minimum, room)
         return seen and Searched(seen[0] == product.expected(left, right), seen[1])
@@ -184,7 +241,7 @@ async def recount(
 ) -> NDArray[np.integer]:
     """A screened tile's `recounted`, by the check's own screen and count. `entries` must have passed."""
     plan, equipment, spans = context.plan, context.equipment, tile_rows(context, tile)
-    count: Callable[..., NDArray[np.int64]] = recount_pairs
+    count: Count = recount_pairs
     if plan.rounding:
         packed = await marker_counts.fetch(context, effort)
         table = await equipment.tile_threads.run(effort, partial(_summands, context, packed))
@@ -197,35 +254,81 @@ async def recount(
         screen = partial(matrix.candidates, entries, allowed, diagonal=spans[0] == spans[1])
         count = partial(matrix.recount, table)
     else:
-        [product] = await required(context, effort, range(plan.markers))
+        [product] = await _unsampled(context, effort, range(plan.markers))
         screen = partial(
             candidates, entries, product.views[0][0], counts, plan.markers, plan.reducer.minimum or 0
         )
     pairs = await equipment.tile_threads.run(effort, screen)
+    return await _recount(context, tile, pairs, count, 2 if plan.rounding else 5, effort)
+
+
+async def recount_sampled(
+    context: JobContext, tile: int, entries: NDArray[np.signedinteger] | Searched, effort: Effort
+) -> NDArray[np.integer]:
+    """As `recount`, from a sampled product that has passed. Of a table, a pair's only count is its entry."""
+    plan = context.plan
+    [product] = await required(context, effort, range(plan.markers))
+    bands = _bands(*await _tile_sketches(context, tile, product, effort))
+    if isinstance(entries, Searched):
+        pairs = entries.found[np.lexsort(entries.found.T[::-1])].astype(np.intp)
+    else:
+        pairs = await context.equipment.tile_threads.run(effort, partial(sampled.survivors, entries, *bands))
+    ends = [
+        cohort.samples - span.start
+        for cohort, span in zip((plan.a, plan.b), tile_rows(context, tile), strict=True)
+    ]
+    count, width = (recount_pairs, 5) if plan.reducer.kind == "kinship" else (multiply, 1)
+    return await _recount(context, tile, pairs[(pairs < ends).all(axis=1)], count, width, effort, bands)
+
+
+def _bands(left: Sketch, right: Sketch) -> tuple[sampled.Band, sampled.Band]:
+    assert isinstance(left, sampled.Band) and isinstance(right, sampled.Band)
+    return left, right
+
+
+async def _recount(
+    context: JobContext,
+    tile: int,
+    pairs: NDArray[np.intp],
+    count: Count,
+    width: int,
+    effort: Effort,
+    bands: Sequence[sampled.Band] = (),
+) -> NDArray[np.integer]:
+    """A line for each of these pairs of the tile: its row and column, and `width` counts."""
+    plan, equipment, spans = context.plan, context.equipment, tile_rows(context, tile)
     if plan.reducer.within and not plan.rounding:
         pairs = pairs[spans[0].start + pairs[:, 0] < spans[1].start + pairs[:, 1]]
     if not len(pairs):
-        return np.empty((0, 4 if plan.rounding else 7), np.int64)
+        return np.empty((0, 2 + width), np.int64)
     samples, chunkings = (
         pairs + np.array([span.start for span in spans], np.intp),
         [await _chunking(context, s) for s in (0, 1)],
     )
-    found = np.zeros((len(pairs), 2 if plan.rounding else 5), np.int64)
-    at_once = max(plan.tile_shape) if plan.splits_markers else RECOUNTED_CHUNKS
+    found = np.zeros((len(pairs), width), np.int64)
+    at_once = max(plan.tile_shape) + 1 if plan.splits_markers or bands else RECOUNTED_CHUNKS
     for some in rows.in_few_chunks(samples, chunkings, at_once):
         located = [chunkings[side].locate(samples[some, side]) for side in (0, 1)]
         places = np.column_stack([within_them for _, within_them in located])
+        known = [partial(band.has_rows, pairs[some, s], places[:, s]) for s, band in enumerate(bands)]
         for markers in _spans(context):
-            parts = [await _chunks(context, side, located[side][0], markers, effort) for side in (0, 1)]
+            parts = [
+                await _chunks(context, s, located[s][0], markers, effort, *known[s : s + 1]) for s in (0, 1)
+            ]
             found[some] += await equipment.tile_threads.run(effort, partial(count, parts, places))
             del parts  # or they would still be held while the next are read
     return np.column_stack([pairs, found])
 
 
 async def _chunks(
-    context: JobContext, side: int, indices: Sequence[int], markers: range, effort: Effort
+    context: JobContext,
+    side: int,
+    indices: Sequence[int],
+    markers: range,
+    effort: Effort,
+    is_intact: Callable[[list[NDArray[np.uint8]]], bool] | None = None,
 ) -> list[NDArray[np.uint8]]:
-    """All the rows of these chunks, in parts."""
+    """All the rows of these chunks, in parts. `is_intact` may vouch for those rows that will be used."""
     source, inputs, threads = (
         (await context.sides())[side],
         context.equipment.inputs,
@@ -234,8 +337,10 @@ async def _chunks(
     if context.plan.splits_markers:
         return [await inputs.load_span(source, indices, markers, effort, threads)]
     loaded = await inputs.load(source, indices, effort)
-    await threads.run(effort, partial(inputs.verify, source, loaded))
-    return [loaded[index].reshape(-1, -(-len(markers) // 4)) for index in indices]
+    parts = [loaded[index].reshape(-1, -(-len(markers) // 4)) for index in indices]
+    if is_intact is None or not await threads.run(effort, partial(is_intact, parts)):
+        await threads.run(effort, partial(inputs.verify, source, loaded))
+    return parts
 
 
 async def _allowances(
@@ -253,7 +358,7 @@ async def prepare(context: JobContext, tile: int, effort: Effort) -> None:
     """Does all of the check that does not need the tile, so that it is done by the time the tile is."""
     await marker_counts.fetch(context, effort)
     async with context.tile_turn(effort, only_checks=True):
-        if context.plan.splits_markers:
+        if context.plan.splits_markers and not context.plan.sampling:
             context.awaited[tile] = await _awaited(context, tile, effort)
             return
         for product in await required(context, effort, range(context.plan.markers)):
@@ -276,9 +381,16 @@ async def sketch(
     markers: range,
 ) -> Sketch:
     """The sums of these rows under each of the codings in `views`, end to end."""
+    threads = context.equipment.tile_threads
+    if views == DRAWN:
+        sampler = sampled.Sampler(await _draw(context, effort), weights)
+        for some in (spans := [each for each in _spans(context) if each.start in markers]):
+            async for samples, parts in read(context, side, span, effort, some):
+                await threads.run(effort, partial(sampler.add, some, samples.start - span.start, parts))
+        return await threads.run(effort, partial(sampler.band, spans))
     sums = Sums(weights, views, len(markers))
     async for samples, parts in read(context, side, span, effort, markers):
-        await context.equipment.tile_threads.run(effort, partial(sums.add, samples.start - span.start, parts))
+        await threads.run(effort, partial(sums.add, samples.start - span.start, parts))
     return sums.sketch()
 
 
@@ -321,7 +433,8 @@ async def _tile_sketches(context: JobContext, tile: int, product: Required, effo
         for cohort, span, views in zip(cohorts, tile_rows(context, tile), product.views, strict=True)
     )
     keys = [left, right._replace(second=left == right)]
-    if (panel := context.plan.panel_side) is not None:
+    # A draw serves only one job.
+    if (panel := context.plan.panel_side) is not None and product.views[panel] != DRAWN:
         keys[panel] = keys[panel]._replace(job=ANY_JOB, epoch=0, missing=cohorts[panel].missing)
     return [await _band_sketch(context, side, key, effort) for side, key in enumerate(keys)]
 
@@ -338,7 +451,7 @@ async def _band_sketch(context: JobContext, side: int, key: SketchKey, effort: E
             known = await sketch(
                 context, side, key.rows, key.codings, weights, effort, range(context.plan.markers)
             )
-            context.equipment.sketches.put(key, known, known.sums.nbytes + known.weights.nbytes)
+            context.equipment.sketches.put(key, known, sum(each.nbytes for each in vars(known).values()))
     return known
 
 
