@@ -10,7 +10,7 @@ from typing import Protocol
 import numpy as np
 from numpy.typing import NDArray
 
-from kinmul.analyses.kinship import DUPLICATE, THIRD_DEGREE, coefficients, degrees
+from kinmul.analyses.kinship import DUPLICATE, THIRD_DEGREE, coefficients, degree_numbers
 from kinmul.data import id_blocks
 from kinmul.data.labels import SourceLabels
 
@@ -115,12 +115,12 @@ class Reviewer:
             yield pairs
 
     def add(self, pairs: NDArray[np.void]) -> None:
-        named, values = np.array(degrees(pairs), object), coefficients(pairs)
-        self._degrees.update(named)
-        related = pairs[(values >= THIRD_DEGREE) & (named != "unknown")]
+        (names, numbers), values = degree_numbers(pairs), coefficients(pairs)
+        self._degrees.update(dict(zip(names, np.bincount(numbers).tolist(), strict=False)))
+        related = pairs[(values >= THIRD_DEGREE) & (numbers != names.index("unknown"))]
         np.add.at(self._relatives[0], related["row"], 1)
         np.add.at(self._relatives[-1], related["column"], 1)
-        one_person = named == "duplicate"
+        one_person = numbers == names.index("duplicate")
         if "kinship" in (pairs.dtype.names or ()):
             doubted = related[king_disagrees(related)]
             self._doubted += doubted[["row", "column"]][: LISTED - len(self._doubted)].tolist()
@@ -191,8 +191,9 @@ class ChanceEntries:
 
     @property
     def diagonal(self) -> NDArray[np.void]:
-        """Each sample's own record, once all have been watched."""
-        return np.concatenate(self._diagonals)
+        """Each sample's own record, in order, once all have been watched."""
+        found = np.concatenate(self._diagonals)
+        return found[np.argsort(found["row"])]
 
     def describe(self, ids: SourceLabels) -> str:
         """Names the samples that lack calls, and then others that share too few. Empty if there are none."""

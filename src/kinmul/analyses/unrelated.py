@@ -6,11 +6,12 @@ the set is never smaller than plink2's. journal/an-unrelated-set.md compares the
 """
 
 import heapq
-from collections import defaultdict
+from array import array
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping, Set
-from itertools import filterfalse
+from itertools import chain, filterfalse
 
-Relatives = dict[int, set[int]]  # of each sample that has any
+Relatives = Mapping[int, Collection[int]]  # of each sample that has any, without repeats
 
 
 def choose(
@@ -25,21 +26,23 @@ def choose(
     A `preferred` sample gives way only to another preferred one. In each of the `exchanges`, the first sample
     takes the place of the second, unless it is related to another that is kept.
     """
-    graph: Relatives = defaultdict(set)
+    graph: defaultdict[int, array[int]] = defaultdict(lambda: array("i"))  # sets take twenty times the memory
     for first, second in related:
         if first not in without and second not in without:
-            graph[first].add(second)
-            graph[second].add(first)
+            graph[first].append(second)
+            graph[second].append(first)
+    for sample, relatives in graph.items():
+        graph[sample] = array("i", set(relatives))
     dropped = {*graph, *without}  # and not those that are kept, who may be millions
-    rest = graph
+    rest: Relatives = graph
     if kept := _unrelated_in(_among(graph, graph.keys() & preferred)):
         rest = _among(graph, set(graph).difference(kept, *map(graph.__getitem__, kept)))
     kept |= _unrelated_in(rest)
     for better, worse in exchanges:
-        if graph[better] & kept == {worse}:
+        if kept.intersection(graph[better]) == {worse}:
             kept ^= {better, worse}
             for freed in sorted(graph[worse], key=lambda sample: (sample not in preferred, sample)):
-                if not graph[freed] & kept:
+                if kept.isdisjoint(graph[freed]):
                     kept.add(freed)
     dropped -= kept
     return list(filterfalse(dropped.__contains__, range(samples)))
@@ -55,7 +58,7 @@ def _unrelated_in(graph: Relatives) -> set[int]:
 
 
 def _among(graph: Relatives, samples: set[int]) -> Relatives:
-    return {sample: graph[sample] & samples for sample in samples}
+    return {sample: array("i", samples.intersection(graph[sample])) for sample in samples}
 
 
 def better_first(duplicates: Iterable[tuple[int, int]], called: Mapping[int, int]) -> list[tuple[int, int]]:
@@ -75,34 +78,47 @@ def drop_most_related(family: Relatives) -> set[int]:
 
     Returns the rest.
     """
-    left = {sample: set(relatives) for sample, relatives in family.items()}
+    left = {sample: len(relatives) for sample, relatives in family.items()}  # counts those who are left
+    single = sorted(sample for sample, count in left.items() if count == 1)
+    most = sorted((-count, sample) for sample, count in left.items())
 
-    def urgency(sample: int) -> tuple[bool, int, int]:
-        return len(left[sample]) != 1, -len(left[sample]), sample
+    def drop(sample: int) -> None:
+        del left[sample]
+        for relative in filter(left.__contains__, family[sample]):
+            left[relative] -= 1
+            if left[relative] == 1:
+                heapq.heappush(single, relative)
 
-    queue = sorted(map(urgency, left))
-    while queue:
-        *_, sample = entry = heapq.heappop(queue)
-        if left.get(sample) and entry == urgency(sample):  # otherwise it has been queued again since
-            dropped = min(left[sample]) if len(left[sample]) == 1 else sample
-            for relative in left.pop(dropped):
-                left[relative].remove(dropped)
-                heapq.heappush(queue, urgency(relative))
+    while single or most:
+        if single:
+            if left.get(sample := heapq.heappop(single)):
+                drop(next(filter(left.__contains__, family[sample])))
+            continue
+        queued, sample = heapq.heappop(most)
+        if (count := left.get(sample)) and count == -queued:
+            drop(sample)
+        elif count:  # it has fallen since
+            heapq.heappush(most, (-count, sample))
     return set(left)
 
 
 def keep_least_related(family: Relatives, start: Iterable[int] = ()) -> set[int]:
     """Keeps those of `start`, and then always the sample that rules out the fewest others."""
-    left = {sample: set(relatives) for sample, relatives in family.items()}
-    queue = sorted((len(relatives), sample) for sample, relatives in left.items())
+    left = {sample: len(relatives) for sample, relatives in family.items()}  # counts those who are left
+    queue = sorted((count, sample) for sample, count in left.items())
     kept = set()
 
     def keep(sample: int) -> None:
         kept.add(sample)
-        gone = {sample} | left[sample]
-        for relative in set().union(*map(left.pop, gone)) - gone:
-            left[relative] -= gone
-            heapq.heappush(queue, (len(left[relative]), relative))
+        gone = [sample, *filter(left.__contains__, family[sample])]
+        for each in gone:
+            del left[each]
+        lost = Counter(filter(left.__contains__, chain.from_iterable(map(family.__getitem__, gone))))
+        for relative, count in lost.items():
+            left[relative] -= count
+            heapq.heappush(queue, (left[relative], relative))
+        if len(queue) > 2 * len(family):  # or else it would grow with the pairs
+            queue[:] = sorted((count, each) for each, count in left.items())
 
     for sample in start:
         keep(sample)
@@ -119,6 +135,6 @@ def _families(graph: Relatives) -> Iterator[Relatives]:
             seen.add(founder)
             members = [founder]
             for sample in members:  # which grows meanwhile
-                members += graph[sample] - seen
-                seen |= graph[sample]
+                members += filterfalse(seen.__contains__, graph[sample])
+                seen.update(graph[sample])
             yield {sample: graph[sample] for sample in members}

@@ -10,18 +10,15 @@ from typing import cast
 import numpy as np
 from numpy.typing import NDArray
 
-from kinmul.analyses.kinship import PAIR, degree_numbers, six_digits
+from kinmul.analyses.kinship import degree_numbers, six_digits
 from kinmul.analyses.review import Review, Reviewer
 from kinmul.client.export import lines, pcs
 from kinmul.client.export.destinations import check_text, open_text, sidecar, together, whole_text
 from kinmul.client.export.lines import Column, Names
-from kinmul.client.tiles import records
 from kinmul.client.tiles.stored import Described, StoredResult
 from kinmul.data.labels import refuse_control_characters
 from kinmul.errors import Refused
 from kinmul.protocol.models import PoorlyCalled
-
-SORTED_PAIRS = 1 << 22  # more than these are written in sorted runs, to bound the memory
 
 
 def files_of(path: Path, *, has_model: bool) -> list[Path]:
@@ -47,7 +44,7 @@ def save(
         for other, samples in zip(others, lists.values(), strict=True):
             with open_text(other) as listed:
                 listed.writelines(_sample_lines(pairs, samples))
-        file.buffer.writelines(part for _, part in text(pairs, reviewer.watch(tiles)))
+        file.buffer.writelines(part for _, part in text(pairs, reviewer.watch(tiles), path.parent))
         review = reviewer.review(poorly_called)
         told = notes_of(pairs, poorly_called, review) | {"provenance": pairs.provenance}
         notes.write_text(json.dumps(told, indent=1))
@@ -69,10 +66,12 @@ def new_from(pairs: Described) -> Sequence[int]:
     return cast(dict[str, Sequence[int]], pairs.provenance["plan"]["reducer"]).get("new_from", (0, 0))
 
 
-def text(pairs: Described, tiles: Iterable[NDArray[np.void]]) -> Iterator[tuple[int, bytes]]:
-    """The file in parts, each with its number of pairs."""
+def text(
+    pairs: Described, tiles: Iterable[NDArray[np.void]], folder: Path | None = None
+) -> Iterator[tuple[int, bytes]]:
+    """The file in parts, each with its number of pairs. Without a `folder` they are sorted in memory."""
     yield 0, f"#{pairs.id_columns([], [])[0]}\tNSNP\tHETHET\tIBS0\tKINSHIP\tDEGREE\n".encode()
-    yield from lines.of_pairs(pairs, _sorted_runs(tiles), _columns)
+    yield from lines.of_pairs(pairs, tiles, _columns, folder)
 
 
 def check_unrelated(path: Path, *, one_cohort: bool) -> None:
@@ -107,21 +106,6 @@ def _sample_lines(pairs: Described, rows: list[int]) -> Iterator[str]:
             "is left out; give each sample an ID of its own, or take the rows from `pairs.unrelated()`",
         )
     return (f"{fid}\t{iid}\n" for fid, iid in named(kept))
-
-
-def in_order(tiles: Iterable[NDArray[np.void]]) -> NDArray[np.void]:
-    return records.in_order(np.concatenate(list(tiles) or [np.empty(0, PAIR)]))
-
-
-def _sorted_runs(tiles: Iterable[NDArray[np.void]]) -> Iterator[NDArray[np.void]]:
-    held, count = [], 0
-    for tile in tiles:
-        held.append(tile)
-        count += len(tile)
-        if count > SORTED_PAIRS:
-            yield in_order(held)
-            held, count = [], 0
-    yield in_order(held)
 
 
 def _columns(pairs: NDArray[np.void]) -> list[Column]:

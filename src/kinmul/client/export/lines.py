@@ -1,12 +1,14 @@
 """Turns columns of names and numbers into tab-separated lines, on all cores."""
 
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from functools import partial
+from itertools import chain, islice
+from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from kinmul.client.export import sorting
 from kinmul.client.tiles.stored import Described
 from kinmul.data.native import library
 from kinmul.data.threads import in_order, threads_for
@@ -36,25 +38,32 @@ class Column(NamedTuple):
 
 
 def of_pairs(
-    result: Described, runs: Iterable[NDArray[Any]], columns: Callable[[NDArray[Any]], Sequence[Column]]
-) -> Iterator[tuple[int, bytes]]:
-    """As `of_records`, after the IDs of each record's "row" and "column". No other IDs are fetched."""
-    for run in runs:
-        named = [np.bincount(run[field]).astype(bool) for field in ("row", "column")]
-        _, *ids = result.id_columns(*(np.flatnonzero(side).tolist() for side in named))
-        names = [Names(side or [""]) for side in ids]
-        places = [side.cumsum(dtype=np.int32) - 1 for side in named]
-        yield from of_records([run], partial(_named, names, places, columns))
-
-
-def _named(
-    names: Sequence[Names],
-    places: Sequence[NDArray[np.int32]],
+    result: Described,
+    parts: Iterable[NDArray[np.void]],
     columns: Callable[[NDArray[Any]], Sequence[Column]],
-    some: NDArray[Any],
-) -> list[Column]:
-    who = [Column(places[side][some[field]], names[side]) for side, field in enumerate(("row", "column"))]
-    return [*who, *columns(some)]
+    folder: Path | None,
+) -> Iterator[tuple[int, bytes]]:
+    """As `of_records`, in order and after the IDs of each record's "row" and "column".
+
+    No other IDs are fetched. `folder` is that of `sorting.ordered`.
+    """
+    named = [np.zeros(samples, bool) for samples in result.shape]
+
+    def noting(part: NDArray[np.void]) -> NDArray[np.void]:
+        named[0][part["row"]] = named[1][part["column"]] = True
+        return part
+
+    runs = sorting.ordered(map(noting, parts), folder)
+    first = list(islice(runs, 1))  # by then all records have passed
+    _, *ids = result.id_columns(*(np.flatnonzero(side).tolist() for side in named))
+    names = [Names(side or [""]) for side in ids]
+    places = [side.cumsum(dtype=np.int32) - 1 for side in named]
+
+    def all_columns(some: NDArray[Any]) -> list[Column]:
+        who = [Column(places[side][some[field]], names[side]) for side, field in enumerate(("row", "column"))]
+        return [*who, *columns(some)]
+
+    yield from of_records(chain(first, runs), all_columns)
 
 
 def of_records(

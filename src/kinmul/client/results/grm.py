@@ -3,12 +3,13 @@
 import json
 import os
 import re
+import threading
 import warnings
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
-from itertools import chain, cycle, groupby, islice
+from itertools import chain, cycle, islice
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, Self, TypeVar, cast
 
@@ -18,7 +19,7 @@ from numpy.typing import NDArray
 from kinmul.analyses import grm, storage, undefined
 from kinmul.analyses.review import ChanceEntries
 from kinmul.client import facts, undefined_notes
-from kinmul.client.export import pcs, saige
+from kinmul.client.export import pcs, saige, sorting
 from kinmul.client.export.destinations import check_file, open_text, together
 from kinmul.client.export.grm_notes import method_in
 from kinmul.client.export.lines import Column, of_records
@@ -103,7 +104,7 @@ class RelationshipMatrix(_Matrix, TiledMatrix[np.float64]):
 
     def to_numpy(self) -> NDArray[np.float64]:
         """Downloads the whole matrix."""
-        matrix = self._rows(range(len(self)))
+        matrix = super()._grid(np.arange(len(self)), np.arange(len(self)))  # without its warning
         if _has_missing(self):
             self._undefined = np.array([np.count_nonzero(np.isnan(row)) for row in matrix])
         self._warn()
@@ -209,10 +210,6 @@ class RelationshipMatrix(_Matrix, TiledMatrix[np.float64]):
             warnings.warn(text, stacklevel=4)
         return entries
 
-    def _rows(self, rows: range) -> NDArray[np.float64]:
-        """Reads whole rows, without a warning."""
-        return super()._grid(np.array(rows), np.arange(len(self)))
-
     def _each_by_column(
         self, use: Callable[[int, range, range, NDArray[np.float64]], R], progress: Progress | None
     ) -> Iterator[R]:
@@ -254,31 +251,42 @@ class RelationshipMatrix(_Matrix, TiledMatrix[np.float64]):
                     markers.write(shared[0] if shared else [every_marker] * len(values), rows, first * side)
 
     def _write_square(self, path: Path, progress: Progress | None) -> None:
+        """A band of tiles may not fit in memory, so each row of each tile is a record to be sorted."""
         side, (down, across) = self.tile_shape[0], self.outline.grid
-        counts = list[NDArray[np.int64]]()
+        piece = np.dtype([("row", "<i4"), ("column", "<i4"), ("values", "<f8", side)])
+        counts, counting = np.zeros(len(self), np.int64), threading.Lock()
 
-        def bands() -> Iterator[NDArray[np.float64]]:
+        def pieces_of(bands: tuple[int, int], entries: NDArray[np.float64]) -> NDArray[np.void]:
+            pieces = np.empty(len(entries), piece)
+            pieces["row"], pieces["column"] = np.arange(len(entries)), bands[1]
+            pieces["values"][:, : entries.shape[1]] = entries
+            if _has_missing(self):
+                found = np.isnan(entries).sum(axis=1)
+                with counting:
+                    counts[bands[0] * side :][: len(found)] += found
+            return pieces
+
+        def rows() -> Iterator[NDArray[np.float64]]:
             for band in range(down):
-                entries = self._rows(range(len(self))[band * side : (band + 1) * side])
-                counts.append(np.isnan(entries).sum(axis=1))
-                yield entries
+                tiles = self._visit([(band, column) for column in range(across)], pieces_of)
+                for pieces in sorting.ordered(tiles, path.parent):
+                    yield pieces["values"].reshape(-1, across, side)
                 if progress:
                     progress((band + 1) * across, down * across)
 
+        def fields(some: NDArray[np.float64]) -> list[Column]:
+            return [Column(some[:, band, : len(self) - band * side], digits=10) for band in range(across)]
+
         with open_text(path) as file:
-            file.buffer.writelines(
-                part for _, part in of_records(bands(), lambda rows: [Column(rows, digits=10)])
-            )
-        self._undefined = np.concatenate(counts)
+            file.buffer.writelines(part for _, part in of_records(rows(), fields))
+        self._undefined = counts
 
     def _reaching(self, cutoff: float, progress: Progress | None) -> Iterator[NDArray[np.void]]:
-        def select(
-            number: int, rows: range, columns: range, layers: NDArray[np.float64]
-        ) -> tuple[int, NDArray[np.void]]:
+        def select(_: int, rows: range, columns: range, layers: NDArray[np.float64]) -> NDArray[np.void]:
             values, *shared = layers[:, : len(rows), : len(columns)]
-            return number, grm.select(values, shared[0] if shared else _markers(self), rows, columns, cutoff)
+            return grm.select(values, shared[0] if shared else _markers(self), rows, columns, cutoff)
 
-        return _in_order(self.outline, self._each_by_column(select, progress))
+        return self._each_by_column(select, progress)
 
 
 class SparseRelationshipMatrix(_Matrix):
@@ -317,7 +325,7 @@ class SparseRelationshipMatrix(_Matrix):
                 "earlier version's; save it, and `kinmul verify` counts them",
             )
         if self._undefined is None:
-            deque(self._bands(None), maxlen=0)
+            deque(self._parts(None), maxlen=0)
         return cast(NDArray[np.int64], self._undefined)
 
     def to_pandas(self) -> "pandas.DataFrame":
@@ -338,7 +346,7 @@ class SparseRelationshipMatrix(_Matrix):
         """
         paths = files(Path(prefix), sparse=True, format=format, method=method_of(self))
         with _drafts(self, paths, format, self.outline.minimum) as drafts:
-            chance = _write_sparse(self, drafts, format, self.outline.minimum or 0, self._bands(progress))
+            chance = _write_sparse(self, drafts, format, self.outline.minimum or 0, self._parts(progress))
             if pcs.has_model(self):
                 pcs.write(self, drafts[-1])
         self._entry_warnings = self._describe_entries(chance)
@@ -347,7 +355,7 @@ class SparseRelationshipMatrix(_Matrix):
     def _warnings_of_entries(self) -> list[str]:
         if self._entry_warnings is None:
             chance = ChanceEntries(self.shape[0], _markers(self), self.outline.minimum or 0)
-            deque(chance.watch(self._bands(None)), maxlen=0)
+            deque(chance.watch(self._parts(None)), maxlen=0)
             self._entry_warnings = self._describe_entries(chance)
         return self._entry_warnings
 
@@ -369,13 +377,13 @@ class SparseRelationshipMatrix(_Matrix):
 
     def _records(self, progress: Progress | None = None) -> NDArray[np.void]:
         """As `read`, without its warnings."""
-        return np.concatenate(list(self._bands(progress)))
+        return records.in_order(np.concatenate(list(self._parts(progress))))
 
     def _notes(self) -> dict[str, object]:
         return _notes(self, self.outline.minimum)
 
-    def _bands(self, progress: Progress | None) -> Iterator[NDArray[np.void]]:
-        """The records in order. It counts the undefined entries on its way."""
+    def _parts(self, progress: Progress | None) -> Iterator[NDArray[np.void]]:
+        """The records, in no particular order. It counts the undefined entries on its way."""
         counts = np.zeros(self.shape[0], np.int64)
 
         def entries_of(lists: list[NDArray[np.void]]) -> NDArray[np.void]:
@@ -384,13 +392,7 @@ class SparseRelationshipMatrix(_Matrix):
             return lists[0]
 
         kinds = [grm.RELATIONSHIP, *[undefined.UNDEFINED] * self._records_undefined]
-        if self._is_small:
-            parts = self._each_part(*kinds, progress=progress)
-            yield records.in_order(np.concatenate(list(map(entries_of, parts))))
-        else:
-            numbers = _by_column(self.outline)
-            tiles = self.each_tile(numbers, lambda _, data: storage.expand_lists(data, *kinds), progress)
-            yield from _in_order(self.outline, zip(numbers, map(entries_of, tiles), strict=True))
+        yield from map(entries_of, self._each_part(*kinds, progress=progress))
         self._undefined = counts
 
 
@@ -551,14 +553,6 @@ def _by_column(manifest: models.Outline) -> list[int]:
     return list((rows * manifest.grid[1] + columns).tolist())
 
 
-def _in_order(
-    manifest: models.Outline, tiles: Iterable[tuple[int, NDArray[np.void]]]
-) -> Iterator[NDArray[np.void]]:
-    """The records of tiles that come `_by_column`, sorted, one band of rows at a time."""
-    for _, band in groupby(tiles, key=lambda tile: tile[0] % manifest.grid[1]):
-        yield records.in_order(np.concatenate([each for _, each in band]))
-
-
 class _Triangle:
     """A file of the lower triangle. It is written on a thread of its own, so that the download goes on."""
 
@@ -592,15 +586,16 @@ def _write_sparse(
     paths: Sequence[Path],
     format: Format,
     cutoff: float,
-    bands: Iterable[NDArray[np.void]],
+    parts: Iterable[NDArray[np.void]],
 ) -> ChanceEntries:
-    """Writes the entries, and returns what it has seen of them."""
+    """Writes the entries in order, and returns what it has seen of them."""
     chance = ChanceEntries(result.shape[0], _markers(result), cutoff)
+    bands = sorting.ordered(chance.watch(parts), paths[0].parent)
     if format == "saige":
-        saige.write(paths, result.identities()[0]["IID1"], chance.watch(bands))
+        saige.write(paths, result.identities()[0]["IID1"], bands)
     else:
         with paths[0].open("wb") as file:
-            file.writelines(sparse_text(chance.watch(bands)))
+            file.writelines(sparse_text(bands))
     return chance
 
 

@@ -18,6 +18,7 @@ from kinmul.analyses.pc_relate import PAIRS_OF
 from kinmul.analyses.review import Review, Reviewer, some_of
 from kinmul.client import facts
 from kinmul.client.export import kin0, pcs
+from kinmul.client.tiles import records
 from kinmul.client.tiles.manifests import stored_tiles
 from kinmul.client.tiles.stored import Described, StoredResult
 from kinmul.client.transport.transfer import Progress
@@ -81,7 +82,7 @@ class Pairs(StoredResult):
 
     def read(self) -> NDArray[np.void]:
         """Downloads all pairs, ordered by row and column."""
-        return kin0.in_order([np.empty(0, PAIRS_OF[self.outline.reducer]), *self])
+        return records.in_order(np.concatenate([np.empty(0, PAIRS_OF[self.outline.reducer]), *self]))
 
     def to_pandas(self) -> "pandas.DataFrame":
         """The columns of a .kin0 file, with the kinship not rounded. It needs pandas."""
@@ -263,15 +264,15 @@ def unrelated_rows(
         _refuse_unlisted_calls(pairs, tile)
         above = _above(tile, threshold)
         supported.update(chain.from_iterable(_supported(pairs, above)))
-        related.append(above[["row", "column"]])
+        related.append(np.column_stack([above["row"], above["column"]]))
         same = (np.array(degrees(above), object) == "duplicate") | kinship.are_identical_lines(above)
-        duplicates += related[-1][same].tolist()
+        duplicates += above[same][["row", "column"]].tolist()
         called.update(calls[["sample", "called"]].tolist())
     poor = {each.row for each in pairs.poorly_called(threshold)}
     preferred = _rows_of(pairs, prefer, note) if prefer else set()
     duplicates = [pair for pair in duplicates if len(preferred.intersection(pair)) != 1]
     exchanges = unrelated.better_first(duplicates, {row: called[row] for row in called.keys() - poor})
-    edges = chain.from_iterable(some.tolist() for some in related)
+    edges = chain.from_iterable(zip(*related.pop().T.tolist(), strict=True) for _ in range(len(related)))
     kept = unrelated.choose(pairs.shape[0], edges, poor, preferred, exchanges)
     if len(by_chance := np.delete(np.arange(pairs.shape[0]), [*kept, *poor, *supported])):
         named = some_of([pairs.ids[0].iid(row) for row in by_chance[:NAMED].tolist()])

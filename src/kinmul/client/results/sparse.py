@@ -3,7 +3,7 @@
 import json
 import math
 import os
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 import numpy as np
@@ -22,14 +22,17 @@ from kinmul.protocol import models
 
 def as_asked(manifest: models.Outline, tiles: Iterable[NDArray[np.void]]) -> NDArray[np.void]:
     """Turns the entries of the stored tiles into those of the job's own table, ordered by row and column."""
-    entries = np.concatenate([np.empty(0, ENTRY), *tiles])
-    if manifest.symmetric:  # a tile on the diagonal is stored whole, and the others once
-        side = manifest.chunk_shape[0]
-        mirrored = entries[entries["row"] // side != entries["column"] // side]
-        entries = np.concatenate([entries, _transposed(mirrored)])
-    elif manifest.transposed:
-        entries = _transposed(entries)
-    return records.in_order(entries)
+    return records.in_order(np.concatenate([np.empty(0, ENTRY), *_oriented(manifest, tiles)]))
+
+
+def _oriented(manifest: models.Outline, tiles: Iterable[NDArray[np.void]]) -> Iterator[NDArray[np.void]]:
+    side = manifest.chunk_shape[0]
+    for entries in tiles:
+        if manifest.symmetric:  # a tile on the diagonal is stored whole, and the others once
+            yield entries
+            yield _transposed(entries.compress(entries["row"] // side != entries["column"] // side))
+        else:
+            yield _transposed(entries) if manifest.transposed else entries
 
 
 def _transposed(entries: NDArray[np.void]) -> NDArray[np.void]:
@@ -58,7 +61,7 @@ class SparseTable(StoredResult):
         Args:
             progress: Is called with the number of tiles read, and their total.
         """
-        return as_asked(self.outline, (entries for [entries] in self._each_part(ENTRY, progress=progress)))
+        return as_asked(self.outline, self._stored_entries(progress))
 
     def save(self, path: str | os.PathLike[str], progress: Progress | None = None) -> int:
         """Writes a line for each entry, with its samples' IDs and its value. Returns how many there are.
@@ -68,11 +71,17 @@ class SparseTable(StoredResult):
             progress: Is called with the number of tiles read, and their total.
         """
         check_text(path := Path(path))
-        entries = self.read(progress)
-        parts = lines.of_pairs(self, [entries], lambda some: [Column(some["value"])])
+        entries, count = _oriented(self.outline, self._stored_entries(progress)), 0
         with together(path, sidecar(path)) as (draft, notes), open_text(draft) as file:
             file.buffer.write(f"#{self.id_columns([], [])[0]}\tVALUE\n".encode())
-            file.buffer.writelines(part for _, part in parts)
-            notes.write_text(json.dumps({"entries": len(entries), "provenance": self.provenance}, indent=1))
+            for more, text in lines.of_pairs(
+                self, entries, lambda some: [Column(some["value"])], path.parent
+            ):
+                file.buffer.write(text)
+                count += more
+            notes.write_text(json.dumps({"entries": count, "provenance": self.provenance}, indent=1))
         self._warn()
-        return len(entries)
+        return count
+
+    def _stored_entries(self, progress: Progress | None) -> Iterator[NDArray[np.void]]:
+        return (entries for [entries] in self._each_part(ENTRY, progress=progress))

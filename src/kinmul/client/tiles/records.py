@@ -1,7 +1,9 @@
 """Expands many tiles of records at once. A sparse answer can have 100,000 tiles of one record each."""
 
+import math
 import struct
 from collections.abc import Iterable, Iterator, Sequence
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,9 +17,17 @@ _IS_COPIED = 2  # among the flags: the tile was too short to compress
 _FEW_RECORDS_BYTES = 4096  # a longer tile is quicker to expand by itself
 
 
-def parts(segments: Iterable[bytes]) -> Iterator[list[bytes]]:
-    """The expanded tiles of these segments, in lists of a bounded size."""
-    part, size = list[bytes](), 0
+class Part(NamedTuple):
+    """Expanded tiles, or the nth of so many shares of one long tile."""
+
+    tiles: list[bytes]
+    nth: int = 0
+    shares: int = 1
+
+
+def parts(segments: Iterable[bytes]) -> Iterator[Part]:
+    """The tiles of these segments, in parts of a bounded size."""
+    tiles, size = list[bytes](), 0
     for segment in segments:
         end = 0
         while (start := end) < len(segment):
@@ -26,20 +36,38 @@ def parts(segments: Iterable[bytes]) -> Iterator[list[bytes]]:
             tile = (
                 segment[start + _HEADER : end] if flags & _IS_COPIED else storage.expand(segment[start:end])
             )
-            part.append(tile)
+            if len(tile) > PART_BYTES:
+                shares = math.ceil(len(tile) / PART_BYTES)
+                yield from (Part([tile], nth, shares) for nth in range(shares))
+                continue
+            tiles.append(tile)
             if (size := size + len(tile)) > PART_BYTES:
-                yield part
-                part, size = [], 0
-    if part:
-        yield part
+                yield Part(tiles)
+                tiles, size = [], 0
+    if tiles:
+        yield Part(tiles)
 
 
-def lists(tiles: Sequence[bytes], *dtypes: np.dtype[np.void]) -> list[NDArray[np.void]]:
-    """As `storage.expand_lists`, for expanded tiles, with all their records of a kind in one array."""
-    found = [storage.lists_in(tile, *dtypes) for tile in tiles if len(tile) > _FEW_RECORDS_BYTES]
-    if short := [tile for tile in tiles if len(tile) <= _FEW_RECORDS_BYTES]:
+def lists(part: Part, *dtypes: np.dtype[np.void]) -> list[NDArray[np.void]]:
+    """As `storage.expand_lists`, with all of a part's records of a kind in one array."""
+    if part.shares > 1:
+        return list(_share(part, dtypes))
+    found = [storage.lists_in(tile, *dtypes) for tile in part.tiles if len(tile) > _FEW_RECORDS_BYTES]
+    if short := [tile for tile in part.tiles if len(tile) <= _FEW_RECORDS_BYTES]:
         found.append(_gather(short, dtypes))
     return [each[0] if len(each) == 1 else np.concatenate(each) for each in zip(*found, strict=True)]
+
+
+def _share(part: Part, dtypes: Sequence[np.dtype[np.void]]) -> Iterator[NDArray[np.void]]:
+    [tile], offset = part.tiles, 0
+    for dtype in dtypes:
+        count = int.from_bytes(tile[offset : offset + 4], "little")
+        start, stop = count * part.nth // part.shares, count * (part.nth + 1) // part.shares
+        records, offset = np.empty(stop - start, dtype), offset + 4
+        for name in (dtype.names or ()) if count else ():
+            records[name] = np.frombuffer(tile, dtype[name], count, offset)[start:stop]
+            offset += count * dtype[name].itemsize
+        yield records
 
 
 def _gather(tiles: Sequence[bytes], dtypes: Sequence[np.dtype[np.void]]) -> list[NDArray[np.void]]:
@@ -63,4 +91,5 @@ def _gather(tiles: Sequence[bytes], dtypes: Sequence[np.dtype[np.void]]) -> list
 
 def in_order(records: NDArray[np.void]) -> NDArray[np.void]:
     """By row and column."""
-    return records.take(np.argsort(records["row"].astype(np.int64) << 32 | records["column"]))
+    keys = records["row"].astype(np.int64) << 32 | records["column"]
+    return records if (keys[:-1] <= keys[1:]).all() else records.take(np.argsort(keys, kind="stable"))
