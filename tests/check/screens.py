@@ -52,7 +52,9 @@ class Screen:
             shares.append(kernel.Share([[gathered]], [1], criterion.coding))
         product = kernel.product_of_runs(*shares, drawn.levels)
         margins = [drawn.margins([rows], markers) for rows in sides]
-        return product, drawn.survivors(product if instead is None else instead, margins, criterion.least)
+        bars, survives = drawn.bars(margins, criterion.least), np.zeros(product.shape, bool)
+        survives[tuple(kernel.reaching(product if instead is None else instead, bars, product.size).T)] = True
+        return product, survives
 
     def checks_draw(self) -> sampled.Draw:
         table, goal = self.table, Goal.of(self.kind, self.minimum)
