@@ -5,7 +5,7 @@ import pytest
 from kinmul.planning import costs
 from kinmul.planning.plan import Request
 from kinmul.planning.planner import plan
-from kinmul.protocol.tasks import Outcome
+from kinmul.protocol.tasks import Usage
 from kinmul.scheduling.outlook import Outlook
 from tests.scheduling.examples import cohort, pool
 from tests.scheduling.timed import Timed
@@ -17,14 +17,15 @@ PLAN = plan(Request(a=cohort(25_000), b=cohort(25_000, name="b")), POOL)
 class Watched(Timed):
     """Keeps what the outlook said at each half second."""
 
-    def __init__(self, lag_s=0.0, earlier_s=0.0):
+    def __init__(self, lag_s=0.0, earlier_s=0.0, usage=lambda _: Usage(working=0.5)):
         super().__init__(PLAN, POOL)
         self.outlook = Outlook(self.job.state, HEALTHY_S, costs.tile_count(PLAN), earlier_s)
-        self.said, self.lag_s = [], lag_s
+        self.said, self.lag_s, self.usage = [], lag_s, usage
         self.at(0.5, self.look)
 
     def look(self):
-        self.outlook.look(self.lag_s)
+        fetching = [Usage(inputs=1) for each in self.workers.values() if self.now < each.inputs_at]
+        self.outlook.look(self.lag_s, fetching or [self.usage(self.now)])
         self.said.append((self.now, self.outlook.seconds_left, self.outlook.slow_because))
         self.at(0.5, self.look)
 
@@ -61,11 +62,31 @@ def test_the_cause_is_named_while_the_job_runs_and_after_it_has_ended(count, how
     assert words in job.outlook.slow_because
 
 
-def test_a_lagging_coordinator_a_takeover_and_busy_machines_are_named():
-    lagging, taken_over, starved = Watched(lag_s=1), Watched(earlier_s=60), Watched()
-    starved.outlook.count(Outcome("job", 1, 0, "done", cpu_s=1, wall_s=4))
-    for job in lagging.impair(slowness=2), taken_over, starved.impair(slowness=2):
+def test_a_lagging_coordinator_and_a_takeover_are_named():
+    lagging, taken_over = Watched(lag_s=1), Watched(earlier_s=60)
+    for job in lagging.impair(slowness=2), taken_over:
         job.run()
     assert "has been overloaded" in lagging.outlook.slow_because
     assert "interrupted" in taken_over.outlook.slow_because
-    assert "25% of the CPU" in starved.outlook.slow_because
+
+
+@pytest.mark.parametrize(
+    ("usage", "words"),
+    [
+        (Usage(working=0.25, starved=0.75), "ran other programs 75% of the time"),
+        (Usage(working=0.4, starved=0.3, disk=0.6), "disks have been slow"),
+        (Usage(working=0.4, starved=0.05), "no measured wait explains the delay"),
+    ],
+)
+def test_only_what_the_workers_have_measured_is_blamed(usage, words):
+    job = Watched(usage=lambda _: usage).impair(slowness=3)
+    job.run()
+    assert (
+        all(words in because for _, _, because in job.said if because) and words in job.outlook.slow_because
+    )
+
+
+def test_a_brief_wait_is_not_blamed_for_a_long_delay():
+    job = Watched(usage=lambda now: Usage(inputs=1) if now < 1.2 else Usage(working=1)).impair(slowness=3)
+    job.run()
+    assert "its forecast was too low" in job.outlook.slow_because

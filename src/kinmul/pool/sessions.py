@@ -31,7 +31,7 @@ from kinmul.pool.membership import Membership
 from kinmul.pool.spreading import Homes
 from kinmul.pool.timeouts import AdaptiveTimeout
 from kinmul.protocol.members import Member
-from kinmul.protocol.tasks import Address, Assignment, JobAssignment, Load, Outcome, Report
+from kinmul.protocol.tasks import Address, Assignment, JobAssignment, Load, Outcome, Report, Usage
 from kinmul.protocol.tiles import Holding, Release
 from kinmul.scheduling.health import Ailment, Health
 
@@ -85,6 +85,7 @@ class WorkerSession:
     retry_at: float = 0
     patience: asyncio.TimerHandle | None = None  # from a call that is to be answered at once, until it is
     loads: tuple[Load, ...] = ()  # of other coordinators' jobs
+    usage: Usage = field(default_factory=Usage)
     silent: tuple[tuple[str, float], ...] = ()  # the workers that did not answer its probes
     pool_version: int = 0  # of the list of addresses that it has
     look_at: float = math.inf  # when `Pool.tick` next looks at it
@@ -363,7 +364,7 @@ class Pool:
     def _take_report(self, session: WorkerSession, report: Report) -> None:
         name = session.member.name
         session.answering, session.failures, session.leaving = True, 0, report.draining
-        session.loads, session.connected = report.loads, True
+        session.loads, session.usage, session.connected = report.loads, report.usage, True
         session.holdings, session.pool_version = report.holdings, report.pool_version
         for job in report.needs_plan:
             if job in session.tenants:

@@ -194,12 +194,22 @@ class Load(Message, frozen=True):
     remaining_s: float
 
 
+class Usage(Message, frozen=True):
+    """Shares of the recent time of a worker's cores. The last three are reasons why they went unused."""
+
+    working: float = 0
+    starved: float = 0  # its threads were ready, and the system ran others
+    inputs: float = 0  # its tasks waited for genotypes
+    disk: float = 0  # or for their tiles to be written and synced
+
+
 class Report(Message, frozen=True):
     outcomes: tuple[Outcome, ...] = ()
     needs_plan: tuple[str, ...] = ()  # jobs
     loads: tuple[Load, ...] = ()  # from other coordinators
     draining: bool = False
     stalled: float = 0  # the share of recent time in which it could not run
+    usage: Usage = Usage()
     holdings: tuple[Holding, ...] = ()
     silent: tuple[tuple[str, float], ...] = ()  # workers that did not answer its probes, and when
     pool_version: int = 0  # of its copy of this coordinator's list of workers

@@ -1,20 +1,28 @@
 """When a running job should end, and why it is behind its forecast if it is."""
 
 from collections import defaultdict, deque
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
-from kinmul.protocol.tasks import Outcome
+from kinmul.protocol.tasks import Usage
 from kinmul.scheduling.state import JobState, SlotState
 
 # A job is slow once it has taken this much longer than was forecast for the tiles that it has, and a second
 # besides. At first it has none, so the tiles of so many seconds count as being on their way.
 SLOW_FACTOR, SLOW_S, START_S = 1.25, 1.0, 3.0
 MANY = 0.2  # of a job's workers. Its spares make up for fewer
-SHORT_OF_CPU = 0.7  # of a core, for a thread that wants all of it
+LOST = 0.25  # of the time of its workers' cores, from which a wait is a cause
+EXPLAINED = 1 / 3  # of a job's delay, for which a cause must have held to be named once it has passed
 LAGGING_S = 0.5
 # The pace is that of the latest third of the run, or of this long if that is more. The forecast counts for as
 # much as this share of its own length would, which carries the estimate until the first tiles are checked.
 RECENT_S, FORECAST_WEIGHT = 5.0, 0.25
+
+# What workers measure, each as a field of `Usage`.
+WAITS = {
+    "starved": "its workers' machines have been busy, so that their cores ran other programs {} of the time",
+    "inputs": "its workers have had to fetch their genotypes, and their cores waited for that {} of the time",
+    "disk": "its workers' disks have been slow, and their cores waited for them {} of the time",
+}
 
 
 class Outlook:
@@ -24,7 +32,7 @@ class Outlook:
         self._forecast_s, self._tiles, self._earlier_s = forecast_s, tiles, earlier_s
         self._began = state.now
         self._tiles_left = deque([(state.now, state.tiles_left)])  # and when
-        self._cpu_s = self._wall_s = 0.0
+        self._working_s = 0.0  # the share of its workers' cores that were in use, summed over time
         self._lasted_s: dict[str, float] = defaultdict(float)  # by cause
         self._said: dict[str, str] = {}  # by cause, the last time that it held
         self._cause: str | None = None
@@ -44,22 +52,24 @@ class Outlook:
         """What holds it up now, or else what has done so for longest. None if it is on time."""
         due_s = self._forecast_s * (1 - self._state.tiles_left / self._tiles)
         due_s = min(self._forecast_s, due_s + START_S)
-        if self._earlier_s + self._state.now - self._began < SLOW_FACTOR * due_s + SLOW_S:
+        running_s = self._state.now - self._began
+        if self._earlier_s + running_s < SLOW_FACTOR * due_s + SLOW_S:
             return None
+        if self._state.tiles_left and self._cause:
+            return self._said[self._cause]
         longest = max(self._lasted_s, key=self._lasted_s.__getitem__, default=None)
-        if cause := (self._state.tiles_left and self._cause) or longest:
-            return self._said[cause]
-        return "its tasks take longer on these workers than the cost model expects"
+        if longest and self._lasted_s[longest] >= EXPLAINED * (self._earlier_s + running_s - due_s):
+            return self._said[longest]
+        return (
+            "its forecast was too low: no measured wait explains the delay, and its workers have used "
+            f"{self._working_s / max(running_s, SLOW_S):.0%} of their cores"
+        )
 
-    def count(self, outcome: Outcome) -> None:
-        """Older outcomes fade, so that this follows the machines' load."""
-        self._cpu_s += outcome.cpu_s - self._cpu_s / len(self._state.slots)
-        self._wall_s += outcome.wall_s - self._wall_s / len(self._state.slots)
-
-    def look(self, lag_s: float) -> None:
-        """Call it a few times a second. `lag_s` is as in `TimePassed`."""
+    def look(self, lag_s: float, usages: Sequence[Usage]) -> None:
+        """Call it a few times a second, with its workers' last reports. `lag_s` is as in `TimePassed`."""
         now, history = self._state.now, self._tiles_left
-        self._cause, sentence = next(self._causes(lag_s), (None, ""))
+        self._cause, sentence = next(self._causes(lag_s, usages), (None, ""))
+        self._working_s += (now - history[-1][0]) * _mean(usages, "working")
         if self._cause:
             self._said[self._cause] = sentence
             self._lasted_s[self._cause] += now - history[-1][0]
@@ -67,7 +77,7 @@ class Outlook:
         while history[1][0] < now - max(RECENT_S, (now - self._began) / 3):
             history.popleft()
 
-    def _causes(self, lag_s: float) -> Iterator[tuple[str, str]]:
+    def _causes(self, lag_s: float, usages: Sequence[Usage]) -> Iterator[tuple[str, str]]:
         """Those that hold now, each with its sentence. One that could explain another comes before it."""
         slots, planned = self._state.slots, self._state.plan.slots
         members = [slot for slot in slots if slot.group]
@@ -80,16 +90,15 @@ class Outlook:
             yield "few", f"it has had {len(members)} workers of the {planned} that it was planned for"
         if lag_s > LAGGING_S:
             yield "coordinator", f"its coordinator or Ray's head has been overloaded, by {lag_s:.1f} s a task"
-        if (cold := sum(not slot.warm and bool(slot.products) for slot in members)) > len(members) / 2:
-            yield "fetching", f"{cold} {of_all} have had to fetch their genotypes before they could begin"
-        if self._cpu_s < SHORT_OF_CPU * self._wall_s:
-            share = self._cpu_s / self._wall_s
-            yield (
-                "cpu",
-                f"its workers' machines have been busy, and gave it {share:.0%} of the CPU it asked for",
-            )
+        share, wait = max((_mean(usages, each), each) for each in WAITS)
+        if share >= LOST:
+            yield wait, WAITS[wait].format(f"{share:.0%}")
         if (late := sum(slot.state is not SlotState.PROMPT for slot in slots)) > MANY * len(slots):
             yield (
                 "late",
                 f"{late} of its {len(slots)} workers have been late or lost, and others did their tasks",
             )
+
+
+def _mean(usages: Sequence[Usage], field: str) -> float:
+    return float(sum(getattr(each, field) for each in usages) / max(1, len(usages)))

@@ -54,6 +54,7 @@ from kinmul.worker.resources.heap import Heap
 from kinmul.worker.resources.pulse import Pulse
 from kinmul.worker.resources.room import Room
 from kinmul.worker.resources.turns import NESTING, Cores, Demand, Gate, Threads, outranks
+from kinmul.worker.resources.usage import UsageMeter
 from kinmul.worker.segments import holding, serving
 from kinmul.worker.segments.archiving import Copier
 from kinmul.worker.segments.held import Held
@@ -145,6 +146,7 @@ class Worker:
         port = await self._server.start(site.host, site.port)
         self._watching = asyncio.create_task(self._look_for_news())
         self._beating = asyncio.create_task(self._pulse.beat())
+        self._metering = asyncio.create_task(self._equipment.meter.run())
         self._expiry = asyncio.create_task(self._expire())
         self.member = Member(
             name=site.name,
@@ -262,6 +264,7 @@ class Worker:
             loads=tuple(Load(job.context.rank, job.remaining_s) for job in others if job.busy),
             draining=self._draining,
             stalled=self._pulse.stalled,
+            usage=self._equipment.meter.usage,
             silent=self._watch.silent,
         )
 
@@ -376,6 +379,7 @@ def _equip(config: Config, site: Site) -> Equipment:
         sketches=Recent(budget.sketches),
         drill=Drill(),
         demand=demand,
+        meter=UsageMeter(site.cores),
         product_gate=Gate(threads),
         product_threads=Threads(NESTING * threads, niceness=10, cores=cores),
         passing_threads=Threads(NESTING * threads, niceness=0, cores=cores),

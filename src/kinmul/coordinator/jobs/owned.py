@@ -21,7 +21,7 @@ from kinmul.planning.memory import LARGEST_SEGMENT
 from kinmul.planning.pool import WorkerView
 from kinmul.pool.sessions import Pool, WorkerSession
 from kinmul.protocol import vouchers
-from kinmul.protocol.tasks import Address, Check, Fault, JobAssignment, Load, Outcome, slots_named
+from kinmul.protocol.tasks import Address, Check, Fault, JobAssignment, Load, Outcome, Usage, slots_named
 from kinmul.protocol.tiles import Release, VerifiedTile
 from kinmul.scheduling.batching import open_stripes
 from kinmul.scheduling.events import (
@@ -162,7 +162,7 @@ class OwnedJob:
             self._events += [self._outranked(self._job), self._survey()]
             self._decide()
             if self._outlook:
-                self._outlook.look(self._pool.round_trip_s)
+                self._outlook.look(self._pool.round_trip_s, self._usages(self._job))
         self._decide()  # reports that have arrived come first, and do not count as time spent scanning
         if now >= self._next_scan_at:
             began = time.thread_time()
@@ -200,8 +200,6 @@ class OwnedJob:
 
     def reported(self, name: str, outcome: Outcome) -> None:
         self._queue_event(TaskEnded(name, outcome))
-        if self._outlook:
-            self._outlook.count(outcome)
 
     @_step
     def worker_changed(self, name: str, *, up: bool, for_good: bool) -> None:
@@ -269,6 +267,10 @@ class OwnedJob:
     def _outranked(self, job: JobScheduler) -> Outranked:
         sessions = (self._pool.sessions.get(slot.name) for slot in job.state.slots)
         return Outranked({each.member.name: each.backlog_s(self.claim.rank) for each in sessions if each})
+
+    def _usages(self, job: JobScheduler) -> list[Usage]:
+        sessions = (self._pool.sessions.get(slot.name) for slot in job.state.slots if slot.group and slot.up)
+        return [each.usage for each in sessions if each]
 
     def _notice_returns(self, job: JobScheduler) -> None:
         for slot in job.state.slots:

@@ -30,6 +30,7 @@ from kinmul.worker.resources import ceiling
 from kinmul.worker.resources.heap import Heap
 from kinmul.worker.resources.room import Room
 from kinmul.worker.resources.turns import Demand, Effort, Gate, Threads
+from kinmul.worker.resources.usage import UsageMeter
 from kinmul.worker.segments.held import Held
 from kinmul.worker.segments.tile_files import TileFiles
 
@@ -74,6 +75,7 @@ class Equipment:
     sketches: Recent[SketchKey | LimbKey, Sketch | NDArray[Any]]
     drill: Drill
     demand: Demand
+    meter: UsageMeter
     # Tile tasks have threads of their own, so that a stripe's end never waits for another's product.
     product_gate: Gate
     product_threads: Threads

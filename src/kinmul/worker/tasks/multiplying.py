@@ -42,21 +42,25 @@ async def compute(
     plan, equipment = context.plan, context.equipment
     sides = await context.sides()
     needs = [sides[side].chunks_of(_spans_read(context, task, side)) for side in (0, 1)]
-    await asyncio.gather(*(equipment.inputs.prefetch(sides[s], needs[s], effort) for s in (0, 1)))
+    with equipment.meter.during("inputs"):
+        await asyncio.gather(*(equipment.inputs.prefetch(sides[s], needs[s], effort) for s in (0, 1)))
     await marker_counts.fetch(context, effort)  # before the turn, like the rows
     if plan.sampling:
         await sampled.drawn(context, effort)
     size = product_bytes(plan, on_grid=gathering.is_tile(plan, task.point))
     with equipment.unsynced.claim(effort.rank) as claim:
         async with context.product_turn(effort, size), equipment.inputs.memory.making_room(size):
-            made = await _make(context, task, needs, effort, sync=output is not None)
+            with equipment.meter.during("computing"):
+                made = await _make(context, task, needs, effort, sync=output is not None)
             if isinstance(made, Finished):
-                await claim.take(made.size)  # within the turn, so that a slow disk holds up the next product
+                with equipment.meter.during("disk"):  # within the turn, so that it holds up the next product
+                    await claim.take(made.size)
         tag = context.tag(task.stripe, WHOLE, task.point, task.id)
         if output is None:
             return {WHOLE: seal(tag, made.packed)} if isinstance(made, Finished) else made
         if isinstance(made, Finished):
-            await output.offer_tile(tag, made, effort)
+            with equipment.meter.during("disk"):
+                await output.offer_tile(tag, made, effort)
         else:
             output.offer(list(made.values()), effort)
         return {}

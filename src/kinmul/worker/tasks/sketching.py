@@ -368,7 +368,9 @@ async def prepare(context: JobContext, tile: int, effort: Effort) -> None:
 async def prefetch_bands(context: JobContext, tile: int, effort: Effort) -> None:
     sides, spans = await context.sides(), tile_rows(context, tile)
     wanted = [(await _chunking(context, side)).holding(spans[side]) for side in (0, 1)]
-    await asyncio.gather(*(context.equipment.inputs.prefetch(sides[s], wanted[s], effort) for s in (0, 1)))
+    inputs = context.equipment.inputs
+    with context.equipment.meter.during("inputs"):
+        await asyncio.gather(*(inputs.prefetch(sides[s], wanted[s], effort) for s in (0, 1)))
 
 
 async def sketch(

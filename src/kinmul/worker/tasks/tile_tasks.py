@@ -114,14 +114,16 @@ async def _verify_tile(context: JobContext, segment: SegmentWriter, task: Check,
                 return Ending(status="wrong", faults=(piece,))
             return Ending(status="short", faults=(piece,))
         async with context.tile_turn(effort, only_checks=True):
-            entries = await finishing.check(context, task.tile, piece, effort)
+            with equipment.meter.during("computing"):
+                entries = await finishing.check(context, task.tile, piece, effort)
         stored = stored_part(context.plan, piece)
         if entries is None:
             # The digest travels beside the checksum, and so may have been damaged on the way.
             named = await equipment.tile_threads.run(effort, lambda: digest(stored) == piece.digest)
             fault = Fault(task.source.task, "spoiled", "sent a tile that does not match its digest")
             return Ending(status="wrong", faults=() if named else (fault,))
-        sealed = await segment.add(task.tile, stored, piece.digest, entries)
+        with equipment.meter.during("disk"):
+            sealed = await segment.add(task.tile, stored, piece.digest, entries)
     ending = Ending(status="done", source_cpu_s=piece.cpu_s, voucher=piece.voucher)
     if sealed:
         ending["digest"], ending["size"], ending["entries_hash"], ending["index"] = sealed
