@@ -1,7 +1,7 @@
 """Commands that compute, download and verify tables."""
 
 from pathlib import Path
-from typing import Annotated, cast
+from typing import Annotated, Literal, cast
 
 import typer
 
@@ -36,6 +36,9 @@ _BATCH = typer.Option(
 _ABOVE = typer.Option(help="Keep only the entries greater than this, and write them as tab-separated text.")
 _SAMPLE = typer.Option(
     metavar="N", help="Check only N random entries, such as 300, and the pairs around them."
+)
+_VERIFYING_SCREEN = typer.Option(
+    help="auto lets a sample of the markers rule out most pairs of a large list. full counts every pair."
 )
 _MIN = typer.Option(
     "--min", help="The least value that belongs in a list or a .grm.sp. By default its provenance says."
@@ -112,6 +115,7 @@ def verify(
     ],
     minimum: Annotated[float | None, _MIN] = None,
     sample: Annotated[int | None, _SAMPLE] = None,
+    screen: Annotated[Literal["auto", "full"], _VERIFYING_SCREEN] = "auto",
     batch: Annotated[list[str] | None, _BATCH] = None,
     onto: Annotated[Path | None, typer.Option(help="For a projection, the prefix of its components.")] = None,
     unrelated: Annotated[
@@ -136,6 +140,7 @@ def verify(
             progress=progress,
             min=minimum,
             sample=sample,
+            screen=screen,
             batches=batch or (),
             onto=onto,
             unrelated=unrelated,
@@ -150,6 +155,10 @@ def verify(
     if verified.pairs is not None:
         verdict = f"is right: its {verified.pairs:,} pairs were counted again, and none is left out"
         verdict += " that belongs in it" if verified.scope else ""
+        if verified.error_bound_log2:
+            verdict += (
+                f" (a missing pair would go unseen with a probability under 2^{verified.error_bound_log2})"
+            )
     if verified.tolerance is not None:
         verdict = f"is right: every entry was computed again, and agrees within {verified.tolerance:g}"
     if verified.sampled:

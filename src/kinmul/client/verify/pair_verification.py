@@ -5,6 +5,7 @@ import json
 import zlib
 from collections import Counter
 from collections.abc import Iterator, Sequence
+from functools import lru_cache
 from itertools import islice
 from pathlib import Path
 from typing import Literal, NamedTuple, Self, TextIO
@@ -14,13 +15,14 @@ from numpy.typing import NDArray
 
 from kinmul.client.export.destinations import sidecar
 from kinmul.client.transport.transfer import Progress
-from kinmul.client.verify import ancestry, recount
+from kinmul.client.verify import ancestry, recount, rescreen
 from kinmul.client.verify.sampling import Numbers, Sample, only
 from kinmul.data.cohorts.source import Source
 from kinmul.data.threads import in_order, threads_for
 from kinmul.errors import Corrupt, Refused
 
 SIDE = 2048  # samples of each cohort that are compared at a time
+PILOT = 256  # samples of each cohort, on which a sampled screen is tried first
 _MOST_THREADS = 8  # for PC-Relate, whose blocks take 300 MB each
 _LINES = 1 << 16
 _LONGEST_HEADINGS = 1000  # characters
@@ -43,6 +45,39 @@ class _Side(NamedTuple):
         """FIDs count if the file and the input both have them. A VCF of the same people has none."""
         families = f"FID{number}" in headings and bool(source.labels.families)
         return cls([*[f"FID{number}"] * families, f"IID{number}"], row_numbers(source, families))
+
+
+class _Screen:
+    """Finds the pairs of a block that must be counted again, if a sampled screen pays."""
+
+    def __init__(
+        self, goal: rescreen.Goal | None, a: Source, b: Source, sample: Sample, *, within: bool
+    ) -> None:
+        self._draw, self._within = None, within
+        self._own: dict[tuple[bool, int], NDArray[np.int64]] = {}
+        if goal and sample.may_screen and min(a.samples, b.samples) >= 4 * PILOT:
+            run = PILOT // 4  # four runs from all over each cohort, and not the same four
+            first, second = (
+                np.vstack([each.packed(at := nth * each.samples // 8, at + run) for nth in range(side, 8, 2)])
+                for side, each in enumerate((a, b))
+            )
+            self._draw = rescreen.choose(goal, first, second, a.markers)
+        sample.screened = self._draw is not None
+
+    def places(
+        self, top: int, left: int, rows: Sequence[rescreen.Packed], listed: NDArray[np.void]
+    ) -> recount.Places | None:
+        """Those that survive or are listed. None if the whole block is to be counted."""
+        if not self._draw:
+            return None
+        keys = (False, top), (not self._within, left)
+        for key, packed in zip(keys, rows, strict=True):
+            if key not in self._own:
+                self._own[key] = self._draw.own_scores(packed)
+        wanted = self._draw.survivors(rows[0], rows[1], (self._own[keys[0]], self._own[keys[1]]))
+        wanted = np.triu(wanted, 1) if keys[0] == keys[1] else wanted
+        wanted[listed["row"] - top, listed["column"] - left] = True
+        return np.nonzero(wanted) if np.count_nonzero(wanted) <= self._draw.most_left * wanted.size else None
 
 
 def listed_in(path: Path) -> Literal["kinship", "entries"] | None:
@@ -106,11 +141,15 @@ def verify_pairs(
             raise _wrong(path, a, b, own[0], own[0], "are one sample")
     lines, a, b, chosen = _sampled(lines, a, b, sample, within=a is b)
     new_from = [int(side.searchsorted(first)) for side, first in zip(chosen, new_from, strict=True)]
+    goal = rescreen.Goal.of_kinship(minimum) if minimum is not None and minimum > 0 else None
+    screen, rows_of_a = _Screen(goal, a, b, sample, within=a is b), lru_cache(1)(a.packed)
     for top, left, listed in _by_block(lines, a, b, progress, triangle=a is b):
         old = max(0, new_from[0] - top), max(0, new_from[1] - left)
         if min(old) >= SIDE and not len(listed):
             continue
-        counts = recount.count(a.packed(top, top + SIDE), b.packed(left, left + SIDE), a.markers)
+        rows = rows_of_a(top, top + SIDE), b.packed(left, left + SIDE)
+        some = screen.places(top, left, rows, listed)
+        counts = recount.count_some(*rows, a.markers, some) if some else recount.count(*rows, a.markers)
         wanted = ~(counts.kinship() < (-np.inf if minimum is None else minimum))
         wanted[: old[0], : old[1]] = False
         wanted = np.triu(wanted, top - left + 1) if a is b else wanted
@@ -202,8 +241,12 @@ def verify_entries(
             "bad-input", f"{path} has no provenance; give the least entry that belongs in it as --min"
         )
     lines, a, b, _ = _sampled(_read(path, a, b, _ENTRY), a, b, sample, within=False)
+    goal = rescreen.Goal.of_entries(minimum) if minimum > 0 else None
+    screen, rows_of_a = _Screen(goal, a, b, sample, within=False), lru_cache(1)(a.packed)
     for top, left, listed in _by_block(lines, a, b, progress, triangle=False):
-        exact = recount.products(a.packed(top, top + SIDE), b.packed(left, left + SIDE), a.markers)
+        rows = rows_of_a(top, top + SIDE), b.packed(left, left + SIDE)
+        some = screen.places(top, left, rows, listed)
+        exact = recount.some_products(*rows, a.markers, some) if some else recount.products(*rows, a.markers)
         at, times, wanted = (
             (listed["row"] - top, listed["column"] - left),
             np.zeros_like(exact),

@@ -1,9 +1,11 @@
-"""The arithmetic of `kinmul verify` for lists of pairs: every pair is counted again, in plain numpy.
+"""The arithmetic of `kinmul verify` for lists of pairs: counting pairs again, in plain numpy.
 
-Freivalds' test cannot show that no related pair was left out, so there is no shortcut. This shares no code
-with the product, the reducer or the workers' check, so that it can find what they all got wrong.
+Freivalds' test cannot show that no related pair was left out, so every pair is counted that `rescreen.py`
+does not rule out. This shares no code with the product, the reducer or the workers' check, so that it can
+find what they all got wrong.
 """
 
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -15,6 +17,8 @@ _CALLS = np.array([[byte >> shift & 3 for shift in (0, 2, 4, 6)] for byte in ran
 _IS_HET, _IS_CALLED = (_CALLS == 1).astype(np.float32), (_CALLS != 3).astype(np.float32)
 _ALLELES = (_CALLS % 3).astype(np.float32)
 _SIGN = (_CALLS == 0).astype(np.float32) - (_CALLS == 2)
+
+Places = tuple[NDArray[np.intp], ...]  # rows, and columns
 
 
 class Counts(NamedTuple):
@@ -77,6 +81,50 @@ def products(first: NDArray[np.uint8], second: NDArray[np.uint8], markers: int) 
         sides = (_ALLELES.take(rows[:, start : start + _BYTES], axis=0) for rows in (first, second))
         entries += _sums(*(side.reshape(len(side), -1)[:, : markers - 4 * start] for side in sides))
     return entries
+
+
+def count_some(first: NDArray[np.uint8], second: NDArray[np.uint8], markers: int, at: Places) -> Counts:
+    """As `count`, of the pairs at these places alone. The others get a kinship of −∞."""
+    counts = np.zeros((5, len(first), len(second)), np.int64)
+    counts[2] = 1
+    for rows, columns, (a, b) in _by_genotype(first, second, markers, at):
+        called_a, called_b = a[0] | a[1] | a[2], b[0] | b[1] | b[2]
+        opposite = a[0] & b[2] | a[2] & b[0]
+        meetings = called_a & called_b, a[1] & b[1], opposite, a[1] & called_b, called_a & b[1]
+        counts[:, rows, columns] = list(map(_ones, meetings))
+    return Counts(*counts)
+
+
+def some_products(
+    first: NDArray[np.uint8], second: NDArray[np.uint8], markers: int, at: Places
+) -> NDArray[np.int64]:
+    """As `products`, at these places alone. The other entries are −1."""
+    entries = np.full((len(first), len(second)), -1, np.int64)
+    for rows, columns, (a, b) in _by_genotype(first, second, markers, at):
+        entries[rows, columns] = sum(i * j * _ones(a[i] & b[j]) for i in (1, 2) for j in (1, 2))
+    return entries
+
+
+def _by_genotype(
+    first: NDArray[np.uint8], second: NDArray[np.uint8], markers: int, at: Places
+) -> Iterator[tuple[NDArray[np.intp], NDArray[np.intp], list[list[NDArray[np.uint64]]]]]:
+    """A few pairs at a time. Each side has a bit for each call of 0, for each of 1, and for each of 2."""
+    real = np.packbits(np.arange(markers + -markers % 32)[:, None] < [markers, 0], bitorder="little").view(
+        "<u8"
+    )
+    step = max(1, (1 << 14) // len(real))
+    for start in range(0, len(at[0]), step):
+        rows, columns, sides = at[0][start : start + step], at[1][start : start + step], []
+        for packed in first[rows], second[columns]:
+            words = np.zeros((len(packed), len(real)), "<u8")
+            words.view(np.uint8)[:, : packed.shape[1]] = packed
+            low, high = words & real, words >> 1 & real
+            sides.append([real ^ (low | high), low & ~high, high & ~low])
+        yield rows, columns, sides
+
+
+def _ones(words: NDArray[np.uint64]) -> NDArray[np.int64]:
+    return np.asarray(np.bitwise_count(words).sum(axis=1, dtype=np.int32), np.int64)
 
 
 def agrees_to_six_digits(printed: NDArray[np.float64], exact: NDArray[np.float64]) -> NDArray[np.bool_]:

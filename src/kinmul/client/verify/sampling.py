@@ -37,13 +37,17 @@ class Sampled:
 class Sample:
     """Without a size, it is the whole answer. The draws are new each time, so nobody can foresee them."""
 
-    def __init__(self, size: int | None = None) -> None:
+    def __init__(self, size: int | None = None, *, may_screen: bool = True) -> None:
         if size is not None and not 1 <= size <= MOST_DRAWS:
             raise Refused(
                 "bad-input", f"--sample is a number of entries from 1 to {MOST_DRAWS:,}, not {size:,}"
             )
         self.size, self._random = size or 0, np.random.default_rng()
         self.taken: Sampled | None = None
+        self.may_screen, self.screened = (
+            may_screen,
+            False,
+        )  # whether a sampled screen rules out pairs of a list
 
     def entries(self, shape: tuple[int, int]) -> Numbers:
         """(draws, 2): random places in a dense table."""

@@ -29,6 +29,7 @@ from kinmul.client.verify import (
     pca_verification,
     recheck,
     recount,
+    rescreen,
     unrelated_sets,
 )
 from kinmul.client.verify.pair_verification import (
@@ -100,6 +101,7 @@ def verify(
     progress: Progress | None = None,
     min: float | None = None,
     sample: int | None = None,
+    screen: Literal["auto", "full"] = "auto",
     batches: Sequence[Genotypes] = (),
     onto: str | os.PathLike[str] | None = None,
     unrelated: str | os.PathLike[str] | None = None,
@@ -114,7 +116,7 @@ def verify(
     Give it the same inputs and options as `kinmul.multiply`. It raises `Refused` if the table was made from
     other inputs, and `Corrupt` if an entry is wrong. The table and the inputs need not fit in memory.
 
-    For a .kin0 file, give it those of `kinmul.kinship`. Every pair of samples is counted again, to show that
+    For a .kin0 file, give it those of `kinmul.kinship`. Every pair of samples is examined, to show that
     none is left out, so the time grows with the square of their number. So it does for a list of large
     entries, and for a relationship matrix, for which you give the inputs and options of `kinmul.grm`.
 
@@ -128,13 +130,17 @@ def verify(
             provenance says.
         sample: Checks only so many random entries, and in a list or matrix all pairs among their samples and
             as many others. The inputs are still read whole. Printing `.sampled` says what that proves.
+        screen: With "auto", a random part of the markers may rule out most pairs of a large list. A pair that
+            was left out then goes unseen with a probability of at most 2^-90. "full" counts every pair.
         batches: What was appended to A, in that order.
         onto: For a projection, the prefix of the components that it was made on.
         unrelated: For a .kin0 file, the list of unrelated samples that was written with it.
         all_chromosomes: For kinship or a matrix, counts X, Y and MT too, which are otherwise left out.
     """
     reading = Reading(missing=missing or Reading.missing, align=align, autosomes=autosomes, **options)
-    part = Sample(sample)
+    if screen not in ("auto", "full"):
+        raise Refused("bad-input", f'screen is "auto" or "full", not {screen!r}')
+    part = Sample(sample, may_screen=screen == "auto")
     if isinstance(batches, str | os.PathLike) or hasattr(batches, "shape"):
         raise Refused("bad-input", "batches is a list, with a path or an array for each batch")
     recorded: list[list[Step]] = [[], []]
@@ -315,7 +321,8 @@ def _verify_list(
         unrelated_sets.compare_list(Path(unrelated), path, a, minimum)
     caveats += unchecked_families(path, a, b)
     scope = ", and ".join(limits) or None
-    return Verified(shape, digests, compared, None, pairs, tolerance, sample.taken, scope, caveats)
+    bound = -rescreen.BITS if sample.screened else None
+    return Verified(shape, digests, compared, bound, pairs, tolerance, sample.taken, scope, caveats)
 
 
 def _verify_matrix(
