@@ -305,6 +305,14 @@ _BUGS = {
             "screen",
         ),
     },
+    "analyses/sampling.py": {
+        "the cut has the wrong sign": (
+            "(min(cut, 1 << 60) // 2 - each)",
+            "(-9 * cut - each)",
+            "sampled parity",
+        ),
+        "the gather loses a bit": ("= copy[:, source]", "= copy[:, source] | 0xAA", "sampled"),
+    },
     "arithmetic/kernel/pairs.py": {
         "a recount skips its last byte": ("len(some), width,", "len(some), width - 1,", "screen"),
     },

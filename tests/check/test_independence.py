@@ -93,6 +93,23 @@ async def test_the_checker_of_a_screened_tile_screens_and_recounts_by_its_own_co
     assert among(check, "check/pairs.py:recount") and among(check, *PRODUCT, *makers) <= HOUSEKEEPING
 
 
+@pytest.mark.parametrize("job", ["sampled parity", "sampled above"])
+async def test_the_checker_of_a_sampled_tile_draws_gathers_and_screens_by_its_own_code(
+    job, recorder, tmp_path
+):
+    rig = Rig(JOBS[job], tmp_path)
+    await rig.start()
+    with recorder.watching() as product:
+        digests = await rig.make_tiles()
+    with recorder.watching() as check:
+        assert [await rig.check(tile) for tile in digests] == ["done"] * 4
+    makers = "analyses/sampling.py", "worker/tasks/sampled.py", "worker/tasks/screening.py"
+    checkers = "check/inequalities.py:hold", "check/sampled.py:gather", "check/sampled.py:add_terms"
+    assert all(among(product, part) for part in makers) and not among(product, *checkers)
+    assert all(among(check, part) for part in checkers) and among(check, *PRODUCT, *makers) <= HOUSEKEEPING
+    assert not [function for function in check if function.endswith(".criterion")]
+
+
 def test_the_two_c_libraries_have_no_header_in_common():
     for folder in (PACKAGE / "arithmetic" / "kernel" / "c", PACKAGE / "check" / "c"):
         files = {file.resolve() for file in folder.rglob("*.[ch]")}

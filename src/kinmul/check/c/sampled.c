@@ -26,6 +26,7 @@ __attribute__((target("bmi2,popcnt"))) void gather_rows(const uint8_t *const *ro
         uint8_t *to = out + row * stride;
         for (int64_t i = 0; i < words; i++) {
             memcpy(&word, rows[row] + WORD * i, 8);
+            __builtin_prefetch(rows[row] + WORD * i + 2048);
             waiting |= _pext_u64(word, masks[i]) << bits, bits += __builtin_popcountll(masks[i]);
             memcpy(to, &waiting, 8);
             to += bits / 8, waiting >>= bits & 56, bits %= 8;

@@ -1,0 +1,152 @@
+"""One faulty machine cannot make a sampled screen lose a pair: not a maker, a coordinator or a checker."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from kinmul.analyses.sampling import Drawn
+from kinmul.check import sampled
+from kinmul.errors import KinmulError, Unavailable
+from kinmul.worker import service
+from kinmul.worker.tasks import finishing
+from kinmul.worker.tasks import sampled as making
+from tests.check.jobs import JOBS, Rig
+
+JOB_NAMES = ["sampled", "sampled parity", "sampled spans", "sampled above"]
+
+
+@pytest.fixture(autouse=True)
+def own_allocator(monkeypatch):
+    monkeypatch.setattr(service, "Heap", lambda _: None)  # it would retune this process's
+
+
+async def started(job: str, folder) -> Rig:
+    await (rig := Rig(JOBS[job], folder)).start()
+    return rig
+
+
+def forget_what_the_maker_knew(rig: Rig) -> None:
+    """The same worker then stands for another machine."""
+    rig.context.drawn = None
+    rig.context.totals.shrink(1 << 60)
+    rig.equipment.inputs.memory.expire(-1)
+
+
+def _changed(patch, owner, name, change):
+    sound = getattr(owner, name)
+    patch.setattr(owner, name, lambda *arguments: change(sound(*arguments), *arguments))
+
+
+def _hides_the_first_pair(patch):
+    """Its product is too low for one related pair, so its list agrees with its product."""
+    sound = finishing.finish
+
+    async def finish(context, tile, products, *others):
+        if tile == 0:
+            products[0][0, 0] = products[0].min()
+        return await sound(context, tile, products, *others)
+
+    patch.setattr(finishing, "finish", finish)
+
+
+def _skips_drawn_markers(_, drawn, rows, markers, gathered):
+    gathered[:, 7] = 0xFF
+
+
+def _swaps_a_marker(drawn, *_):
+    drawn[[drawn.argmax(), drawn.argmin()]] = False, True
+    return drawn
+
+
+# Each with whether it loses a pair.
+FAULTS = {
+    "hides a pair in its product": (_hides_the_first_pair, True),
+    "sums its margins too low": (lambda p: _changed(p, Drawn, "margins", lambda b, *_: b - (1 << 36)), True),
+    "gathers four markers too few": (lambda p: _changed(p, Drawn, "gather", _skips_drawn_markers), False),
+    "draws one other marker": (lambda p: _changed(p, making, "draw", _swaps_a_marker), False),
+}
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+@pytest.mark.parametrize("job", JOB_NAMES)
+async def test_a_faulty_maker_is_caught_and_blamed(job, fault, tmp_path, monkeypatch):
+    rig, (inject, loses_pairs) = await started(job, tmp_path), FAULTS[fault]
+    with monkeypatch.context() as patch:
+        inject(patch)
+        digests = await rig.make_tiles()
+    forget_what_the_maker_knew(rig)
+    assert rig.is_right(0, digests[0]) != loses_pairs
+    assert await rig.check(0) == "wrong"
+    assert await rig.audit(0) == ("wrong" if "margins" in fault else "short")  # which names the reply
+
+
+def _lower_margins(table):
+    return replace(
+        table, lines=tuple(replace(x, margins=tuple(u - (1 << 22) for u in x.margins)) for x in table.lines)
+    )
+
+
+@pytest.mark.parametrize("job", ["sampled parity", "sampled above"])
+async def test_a_table_that_loses_pairs_fails_the_job(job, tmp_path, monkeypatch):
+    _changed(monkeypatch, Rig, "_sample", lambda table, _: _lower_margins(table))
+    rig = await started(job, tmp_path)
+    assert not rig.is_right(0, (await rig.make_tiles())[0])
+    with pytest.raises(KinmulError, match="could lose a pair, since its inequalities do not hold"):
+        await rig.check(0)
+
+
+async def test_a_plan_cannot_loosen_the_checkers_bound(tmp_path, monkeypatch):
+    _changed(monkeypatch, Rig, "_sample", lambda table, _: replace(table, bits=-5000))
+    rig = await started("sampled", tmp_path)
+    assert not rig.is_right(0, (await rig.make_tiles())[0])
+    assert (await rig.check(0), await rig.audit(0)) == ("wrong", "error")
+
+
+async def test_a_bug_in_every_checkers_search_blames_nobody(tmp_path, monkeypatch):
+    rig = await started("sampled", tmp_path)
+    await rig.make_tiles()
+    monkeypatch.setattr(sampled.Draw, "search", lambda *_: (True, np.empty((0, 2), np.int32)))
+    assert (await rig.check(0), await rig.audit(0)) == ("wrong", "error")
+
+
+async def test_a_row_that_rots_after_it_was_sketched_is_not_recounted(tmp_path):
+    rig = await started("sampled", tmp_path)
+    await rig.make_tiles()
+    assert await rig.check(0) == "done"
+    source, inputs = (await rig.context.sides())[0], rig.equipment.inputs
+    sound = inputs.load
+
+    async def load(*arguments):
+        loaded = {index: chunk.copy() for index, chunk in (await sound(*arguments)).items()}
+        loaded[0][0, 5] ^= arguments[0] is source
+        return loaded
+
+    inputs.load = load
+    with pytest.raises(Unavailable, match="rotted"):
+        await rig.check(0)
+
+
+@pytest.mark.parametrize(
+    ("job", "products"),
+    [
+        ("sampled", 1),
+        ("sampled above", 1),
+        ("sampled too few", 2),
+        ("sampled above most", 2),
+        ("sampled crowded", 6),
+    ],
+)
+async def test_the_jobs_reach_every_fallback_and_each_added_product_is_tested(
+    job, products, tmp_path, monkeypatch
+):
+    seen = []
+
+    def pack(plan, sent, stored, sound=finishing.pack):
+        seen.append(len(sent))
+        sent[-1][1, 2] += 1
+        return sound(plan, sent, stored)
+
+    rig = await started(job, tmp_path)
+    monkeypatch.setattr(finishing, "pack", pack)
+    await rig.make_tiles()
+    assert seen[0] == products and await rig.check(0) == "wrong"
