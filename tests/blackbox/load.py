@@ -368,6 +368,8 @@ class Researcher(Caller):
             options |= {"method": pick.choice(["gcta", "vanraden"]), "minimum": 0.15 if sparse else None}
         else:
             options = {}
+        if options.get("reducer") in ("above", "kinship") and options["minimum"] and self.chance(0.3):
+            options["screen"] = "sampled"
         job = self.submit(a, b, **options, **self.code(), reuse=self.chance(0.6))
         if job and self.chance(0.08):
             self.cancel(job)

@@ -201,6 +201,10 @@ def test_real_people_get_plink2s_counts_and_kinship(run, europeans, blanked):
     run(f"kinship {bed} --min 0.02 --missing pairwise --out related.kin0")
     related = {pair: row for pair, row in theirs.items() if row[3] >= 0.02}
     assert related and differences(read_kin0("related.kin0", frozenset), related) == []
+    for least in 0.02, 0.0884:
+        run(f"kinship {bed} --min {least} --missing pairwise --screen sampled --out sampled.kin0")
+        related = {pair: row for pair, row in theirs.items() if row[3] >= least}
+        assert related and differences(read_kin0("sampled.kin0", frozenset), related) == []
     for name in ("ours.kin0", "second.kin0"):  # the second is plink2's
         assert kinmul.verify(name, bed, missing="pairwise").pairs == len(theirs)
 

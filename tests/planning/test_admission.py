@@ -12,10 +12,12 @@ import pytest
 from msgspec.structs import replace
 
 from kinmul.analyses.interface import Kind
+from kinmul.analyses.sampling import Sampling
 from kinmul.analyses.steps import ancestry_model
 from kinmul.analyses.steps.interface import DIGITS
 from kinmul.coordinator import admission
 from kinmul.coordinator.plans import RecentPlans
+from kinmul.coordinator.sampling import Sampler
 from kinmul.errors import Refused
 from kinmul.planning.census import Census
 from kinmul.planning.pool import WorkerView
@@ -71,12 +73,18 @@ def worker(number, draw):
     )
 
 
+class SamplerWithoutPilot(Sampler):
+    async def _table(self, request, timeout_s):
+        return Sampling(bits=90, lam=1, mu=1, lines=(), share=0.2, survivors=1e-4)
+
+
 async def refusal(resolved, request, workers):
     async def aside(work, *given):
         return work(*given)
 
     config = SimpleNamespace(policy=SimpleNamespace(one_task_in_a_crowd=False))
-    service = SimpleNamespace(config=config, plans=RecentPlans(), aside=aside)
+    runner = SimpleNamespace(sampler=SamplerWithoutPilot(SimpleNamespace(sessions={}), None))
+    service = SimpleNamespace(config=config, plans=RecentPlans(), aside=aside, runner=runner)
     try:
         (plan, cost), _ = await admission._plan_what_is_new(service, resolved, request, Census(workers))
     except Refused as error:

@@ -42,6 +42,7 @@ class Analyses:
 
     def kinship(self):
         sides, least = self._true(), {"min": 0.04421} if self.who.does("only relatives") else {}
+        least |= {"screen": "sampled"} if least and self.who.does("sampled screen") else {}
         out, expected = self._run("kinship", ".kin0", **least), truth.king(sides[0].calls, sides[-1].calls)
         listed = expected["KINSHIP"] >= least.get("min", -np.inf)
         pairs, places = _pairs(out, sides, listed)

@@ -73,7 +73,12 @@ def test_the_maker_and_the_check_find_the_large_entries_of_a_packed_tile(path, s
 
 
 PLAN = SimpleNamespace(
-    reducer=KinshipReducer(0.1), entry_type=np.dtype("<i4"), products=[0], most_products=5, tile_shape=(8, 72)
+    reducer=KinshipReducer(0.1),
+    entry_type=np.dtype("<i4"),
+    products=[0],
+    most_products=5,
+    product_counts={1, 5},
+    tile_shape=(8, 72),
 )
 TILE = of_every_width(8, 72)
 SOUND = bytes(packing.pack(PLAN, [TILE], b""))

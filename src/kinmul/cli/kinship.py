@@ -40,6 +40,7 @@ def kinship(
     method: Annotated[Literal["king", "pc-relate"], _METHOD] = "king",
     pcs: relating.Pcs = None,
     train: relating.Train = None,
+    screen: options.Screen = "auto",
     reuse: options.Reuse = True,
     detach: options.Detach = False,
     dry_run: options.DryRun = False,
@@ -68,7 +69,7 @@ def kinship(
     written = files_of(out, has_model=method == "pc-relate") if out else []
     check_apart([*written, unrelated], [a, b, how.pcs, train, *reading.list_files])
     check_apart(written, [prefer])  # which has been read, so the new set may replace it
-    computing = Computing(p=p, q=q, workers=workers, scheme=scheme, reuse=reuse)
+    computing = Computing(p=p, q=q, workers=workers, scheme=scheme, reuse=reuse, screen=screen)
     request = request_pairs(
         connect(),
         a,

@@ -39,6 +39,13 @@ Missing = Annotated[Literal["refuse", "pairwise"], Option(help=OPTIONS["missing"
 AllChromosomes = Annotated[
     bool, Option("--all-chromosomes", help="Count X, Y and MT (23, 24, 26) too.", rich_help_panel=_READING)
 ]
+Screen = Annotated[
+    Literal["auto", "full", "sampled"],
+    Option(
+        help="How most pairs are ruled out: by all markers, or by a random sample of them, which loses a "
+        "pair with a chance of at most 2^-90. auto takes the quicker way."
+    ),
+]
 
 P = Annotated[int | None, Option("--p", "-p", help="The number of blocks of A.", rich_help_panel=_CODE)]
 Q = Annotated[int | None, Option("--q", "-q", help="The number of blocks of B.", rich_help_panel=_CODE)]

@@ -50,6 +50,7 @@ def multiply(
     files: options.Cohorts,
     out: Annotated[Path | None, _OUT] = None,
     above: Annotated[float | None, _ABOVE] = None,
+    screen: options.Screen = "auto",
     reuse: options.Reuse = True,
     dry_run: options.DryRun = False,
     reading: Reading = options.READING,
@@ -66,7 +67,7 @@ def multiply(
         raise typer.BadParameter("give the .zarr or .npy file to write", param_hint="--out")
     a, b = a_and_b(files, align=reading.align)
     destinations.check_apart([out, out and destinations.sidecar(out)], [a, b, *reading.list_files])
-    computing = Computing(p=p, q=q, workers=workers, scheme=scheme, reuse=reuse)
+    computing = Computing(p=p, q=q, workers=workers, scheme=scheme, reuse=reuse, screen=screen)
     asked = connect(), a, b, reading, computing, Terminal()
     request = request_table(*asked) if above is None else request_above(*asked, threshold=above)
     if out and not dry_run:

@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import Literal, Unpack, cast, overload
 
 from kinmul.analyses.grm import Method
+from kinmul.analyses.sampling import Screen
 from kinmul.client.cohorts.inputs import Input
 from kinmul.client.connection import Client, connect
 from kinmul.client.export.destinations import check_apart
@@ -42,6 +43,7 @@ def multiply(
     workers: int | None = None,
     scheme: Scheme = "polynomial",
     reuse: bool = True,
+    screen: Screen = "auto",
     **options: Unpack[ReadingOptions],
 ) -> Table: ...
 
@@ -61,6 +63,7 @@ def multiply(
     workers: int | None = None,
     scheme: Scheme = "polynomial",
     reuse: bool = True,
+    screen: Screen = "auto",
     **options: Unpack[ReadingOptions],
 ) -> SparseTable: ...
 
@@ -80,6 +83,7 @@ def multiply(
     workers: int | None = None,
     scheme: Scheme = "polynomial",
     reuse: bool = True,
+    screen: Screen = "auto",
     **options: Unpack[ReadingOptions],
 ) -> Table | SparseTable:
     """The exact table A·Bᵀ, once it is checked and readable.
@@ -95,9 +99,11 @@ def multiply(
         workers: The number of workers, of which any p·q suffice.
         scheme: "uncoded" and "replicated" are the baselines without a code.
         reuse: False computes afresh although the same result is stored.
+        screen: "full" rules out pairs by all markers. "sampled" uses a random sample of them, which loses a
+            pair with a chance of at most 2⁻⁹⁰. "auto" takes the quicker way.
     """
     reading = Reading(missing=missing or Reading.missing, align=align, autosomes=autosomes, **options)
-    computing = Computing(p=p, q=q, workers=workers, scheme=scheme, reuse=reuse)
+    computing = Computing(p=p, q=q, workers=workers, scheme=scheme, reuse=reuse, screen=screen)
     asked = client or connect(), a, b, reading, computing, Monitor()
     request = request_table(*asked) if above is None else request_above(*asked, threshold=above)
     return request.submit().result()
@@ -124,6 +130,7 @@ def kinship(
     workers: int | None = None,
     scheme: Scheme = "polynomial",
     reuse: bool = True,
+    screen: Screen = "auto",
     detach: Literal[False] = False,
     **options: Unpack[ReadingOptions],
 ) -> Pairs: ...
@@ -150,6 +157,7 @@ def kinship(
     workers: int | None = None,
     scheme: Scheme = "polynomial",
     reuse: bool = True,
+    screen: Screen = "auto",
     detach: Literal[True],
     **options: Unpack[ReadingOptions],
 ) -> Job[Pairs]: ...
@@ -176,6 +184,7 @@ def kinship(
     workers: int | None = None,
     scheme: Scheme = "polynomial",
     reuse: bool = True,
+    screen: Screen = "auto",
     detach: bool = False,
     **options: Unpack[ReadingOptions],
 ) -> Pairs | Job[Pairs]:
@@ -201,6 +210,8 @@ def kinship(
         workers: The number of workers, of which any p·q suffice.
         scheme: "uncoded" and "replicated" are the baselines without a code.
         reuse: False computes afresh although the same result is stored.
+        screen: "full" rules out pairs by all markers. "sampled" uses a random sample of them, which loses a
+            pair with a chance of at most 2⁻⁹⁰. "auto" takes the quicker way.
         detach: Returns the job once it is accepted, and does not wait for its `result()`.
     """
     reading = Reading(missing=missing or Reading.missing, align=align, **options)
@@ -210,7 +221,7 @@ def kinship(
     if unrelated:
         check_unrelated(Path(unrelated), one_cohort=b is None)
         check_apart([Path(unrelated)], [a, pcs, train, *reading.list_files])
-    computing = Computing(p=p, q=q, workers=workers, scheme=scheme, reuse=reuse)
+    computing = Computing(p=p, q=q, workers=workers, scheme=scheme, reuse=reuse, screen=screen)
     request = request_pairs(
         client or connect(),
         a,

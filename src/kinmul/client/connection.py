@@ -9,6 +9,7 @@ from functools import partial
 from typing import Literal, Self, Unpack, cast
 
 from kinmul.analyses.above import least_above
+from kinmul.analyses.sampling import Screen
 from kinmul.arithmetic.coding.code import Basis
 from kinmul.client.cohorts.appending import append
 from kinmul.client.cohorts.cohort import Cohort, comparing_alleles_s, paired_by_position
@@ -183,6 +184,7 @@ class Client:
         key: str | None = None,
         missing: Missing = "refuse",
         reuse: bool = True,
+        screen: Screen = "auto",
     ) -> Job[SparseTable]:
         """Starts a job that keeps only the large entries of A·Bᵀ, so that the whole table is never stored.
 
@@ -194,9 +196,18 @@ class Client:
             missing: "pairwise" counts over the markers called in both samples. Otherwise a cohort with
                 missing calls is refused.
             reuse: False computes afresh although the same result is stored.
+            screen: "full" rules out pairs by all markers. "sampled" uses a random sample of them, which loses
+                a pair with a chance of at most 2⁻⁹⁰. "auto" takes the quicker way.
         """
         request = _submission(
-            a, b, reducer="above", minimum=least_above(threshold), key=key, missing=missing, reuse=reuse
+            a,
+            b,
+            reducer="above",
+            minimum=least_above(threshold),
+            key=key,
+            missing=missing,
+            reuse=reuse,
+            screen=screen,
         )
         return cast(Job[SparseTable], self._submit_named(request, a, b))
 
@@ -214,6 +225,7 @@ class Client:
         workers: int | None = None,
         scheme: Scheme = "polynomial",
         reuse: bool = True,
+        screen: Screen = "auto",
         split_both: bool = False,
         basis: Basis | None = None,
         prime_bits: int | None = None,
@@ -233,6 +245,8 @@ class Client:
             workers: The number of workers, of which any p·q suffice.
             scheme: "uncoded" and "replicated" are the baselines without a code.
             reuse: False computes afresh although the same result is stored.
+            screen: "full" rules out pairs by all markers. "sampled" uses a random sample of them, which loses
+                a pair with a chance of at most 2⁻⁹⁰. "auto" takes the quicker way.
             split_both: Allows only codes with p ≥ 2 and q ≥ 2.
             basis: The code's polynomial basis, for experiments.
             prime_bits: The size of the code's primes, for experiments.
@@ -250,6 +264,7 @@ class Client:
             workers=workers,
             scheme=scheme,
             reuse=reuse,
+            screen=screen,
             split_both=split_both,
             basis=basis,
             prime_bits=prime_bits,
@@ -271,6 +286,7 @@ class Client:
         workers: int | None = None,
         scheme: Scheme = "polynomial",
         reuse: bool = True,
+        screen: Screen = "auto",
         split_both: bool = False,
         basis: Basis | None = None,
         prime_bits: int | None = None,
@@ -291,6 +307,8 @@ class Client:
             workers: The number of workers, of which any p·q suffice.
             scheme: "uncoded" and "replicated" are the baselines without a code.
             reuse: False computes afresh although the same result is stored.
+            screen: "full" rules out pairs by all markers. "sampled" uses a random sample of them, which loses
+                a pair with a chance of at most 2⁻⁹⁰. "auto" takes the quicker way.
             split_both: Allows only codes with p ≥ 2 and q ≥ 2.
             basis: The code's polynomial basis, for experiments.
             prime_bits: The size of the code's primes, for experiments.
@@ -308,6 +326,7 @@ class Client:
             workers=workers,
             scheme=scheme,
             reuse=reuse,
+            screen=screen,
             split_both=split_both,
             basis=basis,
             prime_bits=prime_bits,

@@ -135,6 +135,8 @@ def _request(
 ) -> PreparedJob[ResultT]:
     """Runs all jobs but the last. Any mistake in the options shows before the upload."""
     validated(models.Submission, a="a", minimum=minimum, **vars(computing))
+    if computing.screen == "sampled":
+        raise Refused("bad-input", "PC-Relate has no sampled screen; leave out --screen")
     components = _count_or_given(how.pcs)
     chosen = how.train if how.train is None or pca._is_mask(how.train) else listed_in(how.train)
     stored = requests._store(

@@ -10,6 +10,7 @@ from typing import Any, Generic, Literal, cast
 
 from kinmul.analyses.above import least_above
 from kinmul.analyses.grm import Method
+from kinmul.analyses.sampling import Screen
 from kinmul.client.cohorts import upload as uploading
 from kinmul.client.cohorts.cohort import Cohort, comparing_alleles_s, paired_by_position
 from kinmul.client.cohorts.deriving import StoredSource
@@ -42,6 +43,7 @@ class Computing:
     workers: int | None = None
     scheme: Scheme = "polynomial"
     reuse: bool = True
+    screen: Screen = "auto"
 
 
 class Monitor:

@@ -20,9 +20,10 @@ from kinmul.analyses.pc_relate import PcRelate
 from kinmul.analyses.steps.interface import DIGITS, Analysis
 from kinmul.analyses.steps.pca import Pca
 from kinmul.builds import this_build
-from kinmul.coordinator import counted_alleles, relating, steps
+from kinmul.coordinator import counted_alleles, relating, sampling, steps
 from kinmul.coordinator.cohorts import labels
 from kinmul.coordinator.earlier import content_hash, plan_around
+from kinmul.coordinator.plans import Planned
 from kinmul.coordinator.reports import plan_info
 from kinmul.coordinator.service import Service, not_found
 from kinmul.data.chunks import compress, digest
@@ -132,6 +133,10 @@ class ResolvedSubmission:
         code = self.asked.model_dump(include={"scheme", "p", "q", "workers", "basis"}, exclude_none=True)
         fitting = [table for table in stored if all(getattr(table.plan, k) == v for k, v in code.items())]
         fitting = [table for table in fitting if table.plan.reducer == self._as_planned(self.reducer)]
+        if self.asked.screen != "auto":
+            fitting = [
+                table for table in fitting if table.plan.is_sampled == (self.asked.screen == "sampled")
+            ]
         if self.asked.split_both:
             fitting = [table for table in fitting if min(table.plan.p, table.plan.q) >= 2]
         if isinstance(self.reducer, Analysis | PcRelate) or self.asked.new_from:  # it has no transpose
@@ -282,6 +287,8 @@ async def _store_counts(service: Service, key: str, counts: bytes) -> None:
 async def _request(service: Service, resolved: ResolvedSubmission) -> tuple[Request, bytes]:
     """What the planner needs. For a reducer with terms, also the compressed counts that they come from."""
     request = resolved.request(service.config.policy.split_both)
+    if resolved.asked.screen == "sampled" and (refusal := sampling.obstacle(request)):
+        raise refusal
     if not request.reducer.has_terms:
         return request, b""
     cohort, checksums = request.a, list[int]()
@@ -340,12 +347,21 @@ async def _plan_what_is_new(
     service: Service, resolved: ResolvedSubmission, request: Request, pool: Census
 ) -> tuple[tuple[Plan, Forecast], int]:
     """Also the bytes of the earlier result whose tiles the job is to adopt, if there is one."""
-    fresh = await _planned(service, request, pool)
-    if resolved.asked.new_from:
-        return await service.aside(growth.for_new_pairs, fresh[0], pool.capacity), 0
-    if not resolved.asked.reuse:
-        return fresh, 0
-    return await plan_around(service, resolved.user, (resolved.a, resolved.b), resolved.reducer, fresh)
+    asked, sides, adopted = resolved.asked, (resolved.a, resolved.b), dict[bool, int]()
+
+    async def plan(request: Request) -> Planned:
+        planned, size = await _planned(service, request, pool), 0
+        if asked.new_from:
+            planned = await service.aside(growth.for_new_pairs, planned[0], pool.capacity)
+        elif asked.reuse:
+            planned, size = await plan_around(
+                service, resolved.user, sides, resolved.reducer, planned, asked.screen
+            )
+        adopted[bool(request.sampling)] = size
+        return planned
+
+    best = await service.runner.sampler.improve(asked.screen, request, await plan(request), plan, pool)
+    return best, adopted[bool(best[0].sampling)]
 
 
 async def _planned(service: Service, request: Request, pool: Census) -> tuple[Plan, Forecast]:

@@ -10,6 +10,7 @@ import msgspec
 import numpy as np
 
 from kinmul.analyses.kinds import AnyReducer
+from kinmul.analyses.sampling import Screen
 from kinmul.coordinator.plans import Planned
 from kinmul.coordinator.service import Service
 from kinmul.data.chunks import Bytes, begin_alike, chunk_rows, digest
@@ -38,7 +39,12 @@ def content_hash(a_digest: str, b_digest: str, reducer: AnyReducer) -> str:
 
 
 async def plan_around(
-    service: Service, user: str, sides: tuple[CohortRecord, CohortRecord], asked: AnyReducer, fresh: Planned
+    service: Service,
+    user: str,
+    sides: tuple[CohortRecord, CohortRecord],
+    asked: AnyReducer,
+    fresh: Planned,
+    screen: Screen,
 ) -> tuple[Planned, int]:
     """The plan that adopts an earlier result's tiles, if that is the cheaper, and that result's bytes."""
     if not asked.is_pairwise:
@@ -55,6 +61,8 @@ async def plan_around(
     same = {content_hash(a.digest, b.digest, asked): (a.samples, b.samples) for a, b in pairs[1:]}
     wanted = sorted(same, key=lambda content: -same[content][0] * same[content][1])
     for table in await service.ledger.jobs.first_stored(user, wanted):
+        if screen == "full" and table.plan.is_sampled:
+            continue
         capacity = growth.capacity_for(table.plan, service.runner.census())
         if plan := growth.adopting(fresh[0], table.id, table.plan, same[table.content], capacity):
             return await service.aside(growth.cheapest, [plan], capacity), table.table_bytes

@@ -25,6 +25,7 @@ from kinmul.coordinator.jobs.watchdog import Crash, Watchdog
 from kinmul.coordinator.results.archiver import Archiver
 from kinmul.coordinator.results.readers import Readers
 from kinmul.coordinator.results.selecting import Selector
+from kinmul.coordinator.sampling import Sampler
 from kinmul.engine.client import Engine
 from kinmul.errors import Refused, Unavailable
 from kinmul.gateway.packing import OwnGateway
@@ -74,6 +75,7 @@ class Runner:
         stores = len(config.nodes_of("store")) / len(config.nodes_of("coordinator"))
         self.confirmer = Confirmer(self._pool, engine, store, stores, ledger.members)
         self.selector = Selector(self._pool, engine)
+        self.sampler = Sampler(self._pool, engine)
         self.deriver = Deriver(
             self._pool, engine, ledger.members, partial(bucket.refuse_if_lost, ledger, store)
         )

@@ -71,6 +71,7 @@ from pydantic import AfterValidator, BaseModel, ConfigDict, Field, WithJsonSchem
 
 from kinmul.analyses.grm import Method
 from kinmul.analyses.interface import Kind
+from kinmul.analyses.sampling import Screen
 from kinmul.analyses.steps.pca import MOST_COMPONENTS
 from kinmul.analyses.steps.unfitted import MOST_GROUPS
 from kinmul.errors import Reason
@@ -455,6 +456,11 @@ class Submission(RequestBody):
         min_length=1,
         max_length=2,
         description="For kinship: each cohort's first new sample. Only pairs with a new sample are kept.",
+    )
+    screen: Screen = Field(
+        default="auto",
+        exclude_if=lambda screen: screen == "auto",  # which an earlier service would refuse
+        description="For kinship and above: whether a random part of the markers rules out most pairs.",
     )
     missing: Literal["refuse", "pairwise"] = "refuse"
     # Kinship: accept cohorts with markers on X, Y or MT, and count those. The gain was not measured. It is

@@ -6,6 +6,7 @@ from typing import Any
 
 import msgspec
 
+from kinmul.analyses.sampling import BITS
 from kinmul.analyses.steps.interface import Analysis
 from kinmul.analyses.steps.pca import Pca, Projection
 from kinmul.builds import this_build
@@ -23,6 +24,11 @@ _NO_MISSING_CALLS = "No call was missing."
 _SCREENED = (
     "Pairs were screened by one product, with a bound that loses none, and the remaining pairs were counted "
     "exactly from their genotypes."
+)
+_SAMPLED = (
+    "Pairs were screened by a random sample of the markers, which loses a pair that reaches the threshold "
+    f"with probability at most 2^-{BITS} whatever the genotypes, and the remaining pairs were counted "
+    "exactly from all markers."
 )
 
 
@@ -105,6 +111,11 @@ def provenance(
         "plan": msgspec.to_builtins(plan) | {"digest": plan.digest},
         "primes": list(plan.primes),
         "check": {"test": "Freivalds", "error_bound_log2": bound, "for_each": unit},
+        **(
+            {"screen": {"sampled": True, "loss_bound_log2": -BITS, "for_each": "pair"}}
+            if plan.is_sampled
+            else {}
+        ),
         "rounding": msgspec.to_builtins(plan.rounding),
         "versions": {
             "computed": table.version,
@@ -167,7 +178,7 @@ def _of_products(plan: Plan) -> list[str]:
         plan.reducer.describe_missing_calls() if plan.a.missing or plan.b.missing else _NO_MISSING_CALLS,
         f"The matrix products were computed {how}, and verified by Freivalds' test, which a wrong tile "
         f"passes with probability below 2^{ERROR_BOUND_LOG2}.",
-        _SCREENED if plan.screened else "",
+        _SAMPLED if plan.is_sampled else _SCREENED if plan.screened else "",
         plan.reducer.describe_reduction(),
         plan.rounding.describe() if plan.rounding else "",
     ]

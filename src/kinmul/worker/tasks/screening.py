@@ -52,8 +52,9 @@ async def _recount_sampled(
     def survivors() -> NDArray[np.intp] | None:
         criterion = reducer.criterion()
         assert criterion
-        bars, most = drawn.bars(margins, criterion.least), screen.most_survivors(tile)
-        pairs = kernel.reaching(tile.products[0], bars, most)
+        mirrored = reducer.within and tile.rows == tile.columns  # so only half of them will be recounted
+        most = screen.most_survivors(tile) * (1 + mirrored)
+        pairs = kernel.reaching(tile.products[0], drawn.bars(margins, criterion.least), most)
         if pairs is None or not reducer.within:
             return pairs
         return np.asarray(pairs[pairs[:, 0] + tile.rows.start < pairs[:, 1] + tile.columns.start])

@@ -1,0 +1,48 @@
+"""Where a sampled screen's table and seeds come from."""
+
+import msgspec
+import pytest
+
+from kinmul.coordinator.sampling import Sampler
+from kinmul.errors import Unavailable
+from kinmul.planning.plan import Request
+from kinmul.protocol.tasks import Pilot
+from kinmul.worker.requests.piloting import Pilots
+from tests.coordinator.test_agreeing import Workers
+from tests.reducers.test_screen import rig_of  # noqa: F401
+
+
+class Piloting(Workers):
+    """Each live worker answers with the real code, and its machine is noted for each seed."""
+
+    def __init__(self, rig, **live):
+        super().__init__(**live)
+        self.pilots, self.machines = Pilots(rig.equipment), {}
+        self.request = Request(a=rig.plan.a, b=rig.plan.b, reducer=rig.plan.reducer)
+
+    async def call(self, actor, method, payload, hold_s):
+        request = msgspec.msgpack.decode(payload, type=Pilot)
+        table = await self.pilots.answer(request)
+        self.machines[table.seeds[-1]] = actor[0]
+        return msgspec.msgpack.encode(table)
+
+    async def table(self):
+        async def plan(request):
+            return request.sampling
+
+        return await Sampler(self, self).improve("sampled", self.request, None, plan, None)
+
+
+@pytest.mark.parametrize("job", ["sampled", "sampled above"])
+async def test_the_seeds_come_from_two_machines_and_the_coordinator_and_are_never_repeated(rig_of, job):  # noqa: F811
+    workers, seen = Piloting(await rig_of(job), a1=True, a2=True, a3=True, b=True, c=None), set()
+    for _ in range(5):
+        table = await workers.table()
+        assert sorted(workers.machines.get(seed, "own") for seed in table.seeds) == ["a", "b", "own"]
+        assert seen.isdisjoint(table.seeds) and table.share < 0.6
+        seen.update(table.seeds)
+
+
+async def test_one_machines_seeds_are_not_enough_while_the_pool_has_another(rig_of):  # noqa: F811
+    with pytest.raises(Unavailable, match="two machines"):
+        await Piloting(await rig_of("sampled"), a1=True, a2=True, b=None).table()

@@ -1,0 +1,64 @@
+"""When `auto` runs a pilot, and when it takes the sampled plan."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from kinmul.analyses.above import AboveReducer
+from kinmul.analyses.kinship import KinshipReducer
+from kinmul.analyses.sampling import Sampling
+from kinmul.coordinator.sampling import Sampler
+from kinmul.errors import Unavailable
+from kinmul.planning import costs, planner
+from kinmul.planning.census import Census
+from kinmul.planning.plan import Request
+from tests.scheduling.examples import cohort, pool
+
+THIRD = KinshipReducer(0.0442)
+
+
+async def decide(a, b, reducer=THIRD, *, workers=6, protocol=20, share=0.27, survivors=1e-4):
+    """Whether a pilot ran, and whether the plan samples."""
+    census, pilots = Census(pool(workers, 4, memory_bytes=8 << 30)), []
+    sides = [cohort(samples, 175_000, name=str(samples), missing=1750 * samples) for samples in (a, b)]
+
+    class Stub(Sampler):
+        async def _table(self, *_):
+            pilots.append(share)
+            if share is None:
+                raise Unavailable("nobody answers")
+            return Sampling(bits=90, lam=1, mu=1, lines=(), share=share, survivors=survivors)
+
+    async def plan(request):
+        found = planner.plan_for(request, census)
+        return found, costs.predict(found, census.capacity)
+
+    sessions = {"w0": SimpleNamespace(member=SimpleNamespace(protocol=protocol))}
+    request, sampler = (
+        Request(a=sides[0], b=sides[1], reducer=reducer),
+        Stub(SimpleNamespace(sessions=sessions), None),
+    )
+    chosen, _ = await sampler.improve("auto", request, await plan(request), plan, census)
+    assert chosen.protocol == (20 if chosen.sampling else 0)
+    return bool(pilots), bool(chosen.sampling)
+
+
+@pytest.mark.parametrize("reducer", [THIRD, AboveReducer(10**5)])
+@pytest.mark.parametrize(("samples", "workers"), [(30_000, 6), (1_000_000, 250)])
+async def test_a_large_job_is_sampled(reducer, samples, workers):
+    assert await decide(samples, samples, reducer, workers=workers) == (True, True)
+
+
+@pytest.mark.parametrize("sides", [(2000, 2000), (1, 100_000), (100_000, 94), (1_000_000, 94)])
+@pytest.mark.parametrize("workers", [6, 150])
+async def test_a_small_job_or_a_lookup_of_a_few_does_not_even_wait_for_a_pilot(sides, workers):
+    assert await decide(*sides, workers=workers) == (False, False)
+
+
+@pytest.mark.parametrize("found", [{"share": 0.95}, {"survivors": 0.03}, {"share": None}])
+async def test_all_markers_are_used_if_the_pilot_finds_no_gain_or_fails(found):
+    assert await decide(30_000, 30_000, **found) == (True, False)
+
+
+async def test_all_markers_are_used_while_a_worker_runs_an_earlier_version():
+    assert await decide(30_000, 30_000, protocol=19) == (False, False)
