@@ -266,6 +266,7 @@ class Cluster:
         """No worker starts a task of this kind within the block, so a job submitted in it cannot end in it.
 
         Uploads and reads go on. With "check", tiles are made and synced, but none is verified.
+        With "later-checks", only the first segment is committed.
         With "step-9", a job of several steps waits at that one.
         """
         flag = self.dir / "hold" / kind

@@ -538,7 +538,7 @@ def archive(h):
             yield unless("archived" not in call.get("error", "") or h.excused(call), call, "not archived")
 
 
-@promise(26, "a job never goes back")
+@promise(26, "a job never goes back, and hands over no result before it is done")
 def progress(h):
     for earlier, later in h.successions():
         was, now = earlier["got"], later["got"]
@@ -553,6 +553,10 @@ def progress(h):
         yield unless(
             state and stripes and was["epoch"] <= now["epoch"], later, f"state, epoch, stripes: {values}"
         )
+    for read in h.answered("read"):
+        later = [call for call in h.reports[read["target"]] if call["t0"] > read["t1"]]
+        states = {call["got"]["state"] for call in later if call.get("due") != "restored"}
+        yield unless(states <= {"done"}, read, f"it was read, and afterwards it was {states}")
 
 
 def on_deleted(h):

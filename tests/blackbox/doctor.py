@@ -113,6 +113,16 @@ def a_done_job_runs_again(h):
     )
 
 
+@breaks(26)
+def a_running_job_is_read(h):
+    look = first(
+        h.answered("look"),
+        lambda call: call["got"]["state"] == "running" and any(map(ok, h.about["read", call["target"]])),
+    )
+    read = first(h.about["read", look["target"]], ok)
+    read["t0"], read["t1"] = look["t0"] - 2e-6, look["t0"] - 1e-6
+
+
 @breaks(27)
 def a_deleted_job_comes_back(h):
     again_later(h, first(h.answered("look"), lambda call: any(map(ok, h.about["delete", call["target"]]))))

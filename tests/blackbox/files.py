@@ -270,6 +270,24 @@ class Shell:
         self.kill_when(lambda: list(self.folder.glob(f"*{out.stem}.*")), "fetch", job.id, "--out", out)
         whole = not out.exists() or np.array_equal(np.load(out), truth.table(recipe, recipe))
         self.record.trial(23, "a killed download is whole or nameless", whole)
+        code = self.command("fetch", job.id, "--out", out)
+        right = code == 0 and np.array_equal(np.load(out), truth.table(recipe, recipe))
+        stale = list(self.folder.glob(f"{out.name}*.partial-*/draft*"))
+        self.record.trial(23, "a killed download is right when it is run again", right and not stale, stale)
+        self.cancellation()
+
+    def cancellation(self):
+        """The job may be done before the cancellation arrives. The file must be there exactly if it is."""
+        with kinmul.connect(self.world.url, self.token) as client:
+            job, out = client.submit("big", reuse=False), self.path(".zarr")
+            process = self.start("fetch", job.id, "--out", out)
+            while process.poll() is None and not list(self.folder.glob(f"{out.name}.partial-*/*/c/*/*")):
+                time.sleep(0.01)
+            job.cancel()
+        process.communicate()
+        left = [path.name for path in self.folder.glob(f"{out.name}*")]
+        expected = (0, [out.name]) if job.info.state == "done" else (1, [])
+        self.record.trial(26, "only a done job leaves a file", (process.returncode, left) == expected, left)
 
     def kill_when(self, test, *words, how=signal.SIGKILL):
         process = self.start(*words, preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL))

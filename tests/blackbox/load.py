@@ -277,6 +277,7 @@ class Caller:
             readers = [
                 ("GET", "/jobs/{id}/manifest", None),
                 *(("POST", f"/jobs/{{id}}/{route}", {"chunks": [0]}) for route in ("urls", "tiles")),
+                ("POST", "/jobs/{id}/bundle-urls", {"chunks": [0], "early": True}),
             ]
             owners.append(("POST", "/jobs/{id}/cancel", None))
         else:

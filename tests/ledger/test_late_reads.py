@@ -129,3 +129,12 @@ async def test_a_failed_repair_is_forgotten_once_the_old_holders_have_archived_t
     await desk.archive()
     assert (await ledger.jobs.get("ann", job)).error is None
     assert all(segment.good and segment.is_archived for segment in await ledger.tables.segments(job))
+
+
+async def test_a_running_job_is_not_interrupted_for_an_early_reader(desk, ledger):
+    job = await desk.job()
+    [claim] = await desk.claim()
+    await ledger.ownership.commit(job.id, claim.epoch, TILES[:2], JobProgress(), finished=False)
+    assert not await late(desk, job.id, pool(*PAIR))
+    await ledger.ownership.commit(job.id, claim.epoch, TILES[2:], JobProgress(), finished=True)
+    assert await late(desk, job.id, pool(*PAIR))

@@ -202,6 +202,8 @@ async def work(desk: Desk, ledger: Ledger) -> None:
     await ledger.segments.between(done, 0, 3, 1000)
     await ledger.tables.span(BUSIEST, done, 0, 3)
     await ledger.tables.digests(done)
+    await ledger.tables.committed(done)
+    await ledger.tables.locate(BUSIEST, done, [0], early=True)
     await ledger.segments.want(done, [2])
     assert await ledger.archive.late() and await ledger.tables.is_readable(done)
     await ledger.tables.reopen_late(done, late=["maker"], answering=["maker", "checker"])

@@ -126,3 +126,16 @@ async def test_only_a_ledger_that_was_compared_with_the_store_says_that_a_table_
         await ledger.segments.named("unknown", [0])
     desk.server.sql(f"UPDATE marks SET compared = {marks._RUN}")
     assert await ledger.segments.named("unknown", [0]) == []
+
+
+@pytest.mark.parametrize("minimum", [None, 7])
+async def test_only_a_dense_table_is_read_early_and_only_until_its_job_is_cancelled(desk, ledger, minimum):
+    job, tables = await desk.job(minimum=minimum), ledger.tables
+    await commit(desk, ONE, finished=False)
+    assert sorted(await tables.committed(job.id)) == [0, 2]
+    assert not await tables.locate("ann", job.id, [0])
+    assert not await tables.locate("bob", job.id, [0], early=True)
+    assert set(await tables.locate("ann", job.id, [0, 1, 2], early=True)) == (set() if minimum else {0, 2})
+    assert desk.server.sql("SELECT actor FROM audit WHERE action = 'read'") == ([] if minimum else ["ann"])
+    await ledger.jobs.cancel("ann", job.id)
+    assert not await tables.locate("ann", job.id, [0], early=True)

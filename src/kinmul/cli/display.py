@@ -2,7 +2,7 @@
 
 import time
 import warnings
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
 
@@ -95,6 +95,17 @@ def showing_warnings() -> Iterator[None]:
 
 def follow(job: Job[StoredResult], *, archived: bool = False) -> None:
     """Shows the job until it is done. Ctrl-C leaves it running."""
+    with following(job, archived=archived) as show:
+        # Only `result` returns during a repair that a reader need not wait for.
+        wait = job.result if job.info.repairing else job.wait
+        wait(archived=archived, watch=show)
+
+
+@contextmanager
+def following(
+    job: Job[StoredResult], *, archived: bool = False
+) -> Iterator[Callable[[models.JobInfo], None]]:
+    """Shows the job's line, and yields the function that updates it."""
     try:
         with ProgressLine(f"job {job.id}") as line:
             storage.blosc()
@@ -114,9 +125,7 @@ def follow(job: Job[StoredResult], *, archived: bool = False) -> None:
                     note += f"; slow because {info.slow_because}"
                 line.update(done, info.stripes, note)
 
-            # Only `result` returns during a repair that a reader need not wait for.
-            wait = job.result if job.info.repairing else job.wait
-            wait(archived=archived, watch=show)
+            yield show
     except KeyboardInterrupt:
         remark(
             f"Detached; job {job.id} carries on. See `kinmul status {job.id}`, "

@@ -1,5 +1,6 @@
 """Commands that compute, download and verify tables."""
 
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Annotated, Literal, cast
 
@@ -9,7 +10,7 @@ from kinmul.analyses.kinds import OF_RELATIONSHIPS, OF_SEVERAL_STEPS
 from kinmul.analyses.pc_relate import PAIRS_OF
 from kinmul.cli import options
 from kinmul.cli.arguments import a_and_b
-from kinmul.cli.display import Terminal, bar, confirm, follow, showing_warnings
+from kinmul.cli.display import Terminal, bar, confirm, follow, following, showing_warnings
 from kinmul.cli.grm import download_matrix
 from kinmul.cli.jobs import show_dry_run
 from kinmul.cli.kinship import download_pairs
@@ -17,6 +18,7 @@ from kinmul.cli.pca import download_components
 from kinmul.client import facts
 from kinmul.client.connection import connect
 from kinmul.client.export import destinations, kin0
+from kinmul.client.export.draft import drafting
 from kinmul.client.job import Job
 from kinmul.client.requests import Computing, request_above, request_table
 from kinmul.client.results.components import Scores
@@ -170,11 +172,27 @@ def verify(
 
 
 def _download(job: Job[Table | SparseTable], out: Path, json: bool) -> None:
-    follow(job)
-    table = job.result()
-    with showing_warnings(), bar(f"fetch {out.name}") as progress:
-        entries = table.save(out, progress)
+    if job.info.reducer == "table":
+        table: Table | SparseTable = _save_while_running(cast(Job[Table], job), out)
+        entries = None
+    else:
+        follow(job)
+        table = job.result()
+        with showing_warnings(), bar(f"fetch {out.name}") as progress:
+            entries = table.save(out, progress)
     answer = {**job.info.model_dump(), "out": out}
     what = facts.extent(table.shape) if entries is None else f"{entries:,} entries"
     scope = "" if entries is None else f"\n{table.describe()}"
     confirm(f"Wrote {out}: {what}, exact and checked.{scope}", answer, json)
+
+
+def _save_while_running(job: Job[Table], out: Path) -> Table:
+    """As `Job.save`, with a line for the job and then one for the rest of the download."""
+    with showing_warnings(), ExitStack() as later_line:
+        with drafting(job._service, out) as draft:
+            with following(job) as show:
+                job._fill(draft, watch=show)
+                table = job.result(watch=show)
+            draft.complete(table, later_line.enter_context(bar(f"fetch {out.name}")))
+        table._warn()
+    return table

@@ -1,10 +1,12 @@
 """A job that the service has accepted."""
 
 import math
+import os
 import secrets
 import time
 from collections.abc import Callable, Mapping
 from contextlib import suppress
+from pathlib import Path
 from typing import Generic, cast
 
 from typing_extensions import TypeVar
@@ -12,6 +14,7 @@ from typing_extensions import TypeVar
 from kinmul.analyses import storage
 from kinmul.analyses.interface import Kind
 from kinmul.client import facts
+from kinmul.client.export.draft import Draft, drafting
 from kinmul.client.records import JobReport
 from kinmul.client.results.components import Components, Projections, Scores
 from kinmul.client.results.grm import RelationshipMatrix, SparseRelationshipMatrix, open_matrix
@@ -22,14 +25,17 @@ from kinmul.client.tiles.held import HeldTiles
 from kinmul.client.tiles.manifests import fetch_outline
 from kinmul.client.tiles.stored import StoredResult, keep_ids
 from kinmul.client.transport.service import ServiceConnection, path_of
+from kinmul.client.transport.transfer import Progress
 from kinmul.data.id_blocks import BlockedIds
-from kinmul.errors import Corrupt, JobFailed, KinmulError, Unavailable
+from kinmul.errors import Corrupt, JobFailed, KinmulError, Refused, Unavailable
 from kinmul.protocol import bundles, models
 from kinmul.protocol.outcomes import Outcome
 
 # A long poll is kept short: until it is over, a frozen coordinator looks just like a waiting one.
 POLL_S = 2.0
 WATCHED_POLL_S = 0.4
+EARLY_POLL_S = 0.1  # at the end of a job whose tiles are fetched as they are committed
+EARLY_ENTRIES = 16_000_000  # a smaller table is saved in less time than asking for its tiles would add
 MANIFEST_S = 10.0  # that a done job gets for its manifest, however little of the timeout is left
 LAST_LOOK_S = 1.0  # is allowed for an answer even if the caller's timeout has run out
 
@@ -209,10 +215,57 @@ class Job(Generic[ResultT]):
             result._require_as_asked(asked)
         return cast(ResultT, result)
 
-    def _poll(self, wait_s: float, deadline: float, flags: dict[str, bool]) -> Outcome:
+    def save(
+        self, path: str | os.PathLike[str], progress: Progress | None = None, *, timeout: float | None = None
+    ) -> Table:
+        """Saves a job's table as `Table.save` does, but fetches its tiles while the job still runs.
+
+        The file gets its name only once the job is done. Raises `JobFailed`, and leaves no file, if it
+        never will be. Returns the table.
+
+        Args:
+            path: A name that ends in .zarr or .npy. The latter's labels and provenance go to NAME.npy.json.
+            progress: Is called with the number of tiles read, and their total.
+            timeout: Seconds after which to raise `TimeoutError` if the job has not ended. The job keeps
+                running, and saving to the same path again fetches only what is lacking.
+        """
+        if self.info.reducer != "table":
+            raise Refused("bad-input", f"job {self.id} has no whole table; use job.result().save(...)")
+        deadline = time.monotonic() + (math.inf if timeout is None else timeout)
+        with drafting(self._service, Path(path)) as draft:
+            self._fill(draft, deadline, progress=progress)
+            table = cast(Table, self.result(max(0, deadline - time.monotonic())))
+            draft.complete(table, progress)
+        table._warn()
+        return table
+
+    def _fill(
+        self,
+        draft: Draft,
+        deadline: float = math.inf,
+        *,
+        watch: Callable[[models.JobInfo], None] | None = None,
+        progress: Progress | None = None,
+    ) -> None:
+        """Fetches a large table's committed tiles into its draft, until the job has ended."""
+        is_large, wanted = math.prod(self.info.shape) >= EARLY_ENTRIES, 0
+        while is_large and self.info.state not in models.ENDED and time.monotonic() < deadline:
+            left_s = math.inf if self.info.waiting_for else self.info.seconds_left or 0
+            period_s = min(max(EARLY_POLL_S, left_s / 20), WATCHED_POLL_S if watch else POLL_S)
+            look_at = time.monotonic() + period_s
+            is_busy = draft.advance(WATCHED_POLL_S, progress)
+            wait_s = 0 if is_busy else max(0, look_at - time.monotonic())
+            committed = self._poll(wait_s, deadline, {}, committed_from=wanted).committed
+            if committed:
+                draft.offer(committed)
+                wanted = len(committed.tiles) + 1
+            if watch:
+                watch(self.info)
+
+    def _poll(self, wait_s: float, deadline: float, flags: dict[str, bool], **more: int) -> Outcome:
         left_s = max(0.0, deadline - time.monotonic())
         try:
-            return self._outcome(min(wait_s, left_s), left_s + LAST_LOOK_S, flags)
+            return self._outcome(min(wait_s, left_s), left_s + LAST_LOOK_S, flags, **more)
         except Unavailable as error:
             if time.monotonic() < deadline:
                 raise
@@ -222,8 +275,8 @@ class Job(Generic[ResultT]):
         self._outcome(0, timeout_s, {})
         return self.info
 
-    def _outcome(self, wait_s: float, timeout_s: float, flags: dict[str, bool]) -> Outcome:
-        query = {name: value or None for name, value in {"wait": round(wait_s, 3), **flags}.items()}
+    def _outcome(self, wait_s: float, timeout_s: float, flags: dict[str, bool], **more: int) -> Outcome:
+        query = {name: value or None for name, value in {"wait": round(wait_s, 3), **flags}.items()} | more
         outcome = self._service.call(
             Outcome, "GET", f"/jobs/{self.id}", query=query, work_s=wait_s, timeout_s=timeout_s
         )

@@ -23,6 +23,10 @@ class Asked(RequestBody):
     start: Index = 0
     stop: Index = 0
     by_tile: bool = Field(default=False, description="Gives the tiles of those segments, one by one.")
+    early: bool = Field(
+        default=False,
+        description="Also gives `chunks` of a dense table whose job still runs. Their digests are not final.",
+    )
     download: Key | None = Field(default=None, description="As in a request for `urls`.")
 
 

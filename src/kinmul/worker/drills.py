@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from kinmul.arithmetic.kernel import Entries, Residues
 from kinmul.protocol.replies import Piece, seal
-from kinmul.protocol.tasks import Task
+from kinmul.protocol.tasks import Check, Task
 
 HOLD_POLL_S = 0.2
 
@@ -45,7 +45,11 @@ class Drill:
             raise ValueError(f"KINMUL_DRILL is {self.name!r}, but must be one of {', '.join(DRILLS)}")
 
     async def wait_while_held(self, task: Task) -> None:
-        while self._holds and Path(self._holds, type(task).__name__.lower()).exists():
+        """The file `later-checks` holds every check but that of the segment with the table's first tile."""
+        names = [type(task).__name__.lower()]
+        if isinstance(task, Check) and task.tile > 0:
+            names.append("later-checks")
+        while self._holds and any(Path(self._holds, name).exists() for name in names):
             await asyncio.sleep(HOLD_POLL_S)
 
     async def wait_while_held_at(self, step: int) -> None:

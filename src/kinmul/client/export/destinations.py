@@ -6,8 +6,6 @@ import io
 import json
 import os
 import re
-import sys
-import tempfile
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
@@ -16,6 +14,7 @@ from typing import BinaryIO, TextIO
 import numpy as np
 
 from kinmul import disks
+from kinmul.client.export.partials import draft_of, turn
 from kinmul.data.cohorts import files
 from kinmul.data.threads import in_order
 from kinmul.errors import Refused
@@ -131,20 +130,20 @@ def sidecar(path: Path) -> Path:
 
 
 @contextmanager
-def together(*paths: Path, finish: Callable[[], None] = lambda: None) -> Iterator[list[Path]]:
+def together(
+    *paths: Path, finish: Callable[[], None] = lambda: None, resumes: bool = False
+) -> Iterator[list[Path]]:
     """Yields temporary paths to write one result's files to. On success they are synced and renamed.
 
     The first is the main file. The old one goes before any other file is replaced, and the new one comes
     last, so whatever interrupts this, a main file never lies beside another result's IDs or provenance.
     Commands that share the last file take turns at that, and `finish` is called when the turn begins.
+    With `resumes`, the main file's draft outlasts an interruption, as `draft_of` describes.
     """
     with _naming_a_full_disk(paths[0]), ExitStack() as stack:
-        drafts = []
-        for path in paths:
-            folder = tempfile.TemporaryDirectory(prefix=f"{path.name}.partial-", dir=path.parent)
-            drafts.append(Path(stack.enter_context(folder), f"draft{path.suffix}"))
+        drafts = [stack.enter_context(draft_of(path, resumes=resumes and path is paths[0])) for path in paths]
         yield drafts
-        with _turn(paths[-1]):
+        with turn(paths[-1]):
             finish()
             written = [each for draft in drafts for each in (*draft.rglob("*"), draft)]
             list(in_order(disks.sync, written, _SYNCS))
@@ -169,32 +168,6 @@ def _naming_a_full_disk(path: Path) -> Iterator[None]:
             f"{path} was not saved, for lack of room in {path.parent.absolute()} ({error.strerror}); the "
             "service still has the result, so make room or choose another folder, and save or fetch it again",
         ) from error
-
-
-@contextmanager
-def _turn(path: Path) -> Iterator[None]:
-    """Holds a lock file beside the path. Windows and some network filesystems have no such locks."""
-    lock = path.with_name(f"{path.name}.partial-lock")
-    with ExitStack() as stack:
-        with suppress(ImportError, OSError):
-            import fcntl
-
-            while True:
-                file = stack.enter_context(lock.open("ab"))
-                with suppress(OSError):
-                    if sys.platform != "win32":  # which mypy needs to be told
-                        fcntl.flock(file, fcntl.LOCK_EX)
-                if _is_at(lock, file):  # or else its last holder has removed it
-                    stack.callback(lock.unlink, missing_ok=True)
-                    break
-                stack.close()
-        yield
-
-
-def _is_at(path: Path, file: BinaryIO) -> bool:
-    with suppress(FileNotFoundError):
-        return os.path.samestat(os.fstat(file.fileno()), path.stat())
-    return False
 
 
 @contextmanager

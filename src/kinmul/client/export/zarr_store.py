@@ -11,8 +11,9 @@ from zarr.abc.store import ByteRequest, OffsetByteRequest, RangeByteRequest, Sto
 from zarr.core.buffer import Buffer, BufferPrototype
 
 from kinmul.client.export.destinations import ZARR_METADATA
-from kinmul.client.export.tables import Table, zarr_chunk, zarr_metadata
-from kinmul.client.tiles.tiled import Bands
+from kinmul.client.export.draft import Table
+from kinmul.client.export.zarr_folder import zarr_chunk, zarr_metadata
+from kinmul.client.tiles.tiling import Bands
 
 if TYPE_CHECKING:
     import xarray
@@ -35,7 +36,7 @@ class TableStore(Store):
         self._table = table
         self._documents = {
             ZARR_METADATA: {"zarr_format": 3, "node_type": "group"},
-            f"{ARRAY}/{ZARR_METADATA}": zarr_metadata(table) | {"attributes": {}},
+            f"{ARRAY}/{ZARR_METADATA}": zarr_metadata(table, {}),
         }
 
     def __eq__(self, other: object) -> bool:
@@ -87,8 +88,8 @@ class TableStore(Store):
         return (row, column) if row * height < rows and column * width < columns else None
 
     def _chunk(self, bands: Bands) -> bytes:
-        number, transposed = self._table.locate(bands)
-        return zarr_chunk(self._table, self._table.tile(number), transposed)
+        number, _ = self._table.locate(bands)
+        return zarr_chunk(self._table, self._table.tile(number), bands)
 
 
 def open_zarr(table: Table) -> "AnyArray":

@@ -13,7 +13,7 @@ from kinmul.analyses.above import ENTRY, AboveReducer, least_above
 from kinmul.analyses.interface import ExactTile
 from kinmul.analyses.storage import expand_records, expand_tile
 from kinmul.client import facts
-from kinmul.client.export.tables import save
+from kinmul.client.export.draft import drafting
 from kinmul.client.results.sparse import as_asked
 from kinmul.client.tiles.download import Download
 from kinmul.client.tiles.manifests import stored_tiles
@@ -83,11 +83,14 @@ class Table(TiledMatrix[np.int32]):
     def save(self, path: str | os.PathLike[str], progress: Progress | None = None) -> None:
         """Downloads the table. The file gets its name only once all of it is on the disk.
 
+        After an interruption, saving to the same path again fetches only what is lacking.
+
         Args:
             path: A name that ends in .zarr or .npy. The latter's labels and provenance go to NAME.npy.json.
             progress: Is called with the number of tiles read, and their total.
         """
-        save(self, Path(path), progress)
+        with drafting(self._service, Path(path)) as draft:
+            draft.complete(self, progress)
         self._warn()
 
     def to_zarr(self) -> "AnyArray":

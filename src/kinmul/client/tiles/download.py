@@ -26,9 +26,11 @@ Brought = list[tuple[int, bytes | None]]  # each part's number, and its bytes if
 class Download:
     """One read of a result. It asks a coordinator afresh, which decides whether the user may still read."""
 
-    def __init__(self, service: ServiceConnection, outline: models.Outline) -> None:
+    def __init__(self, service: ServiceConnection, outline: models.Outline, name: str | None = None) -> None:
+        """Reads that are given one `name` count as one download."""
         self._service, self._outline, self._job = service, outline, outline.job
-        self._name: str | None = None  # of a long download, which keeps to its share of the store
+        self._name = name or secrets.token_hex(8)
+        self._is_long = False  # if so, it tells its name and keeps to its share of the store
         self._transfer, self._renew_at = Transfer(service, f"/jobs/{self._job}/urls"), math.inf
 
     def tiles(
@@ -41,7 +43,7 @@ class Download:
         if only and only.parts and list(numbers) == [0] and self._is_sound(only, bundles.Asked(chunks=[0])):
             return self._tiles_of(only.bundles)
         step = self._listed_at_once(manifests.tile_count(self._outline), bundles.MOST_TILES)
-        self._name = secrets.token_hex(8) if len(numbers) > transfer.STREAMS else None
+        self._is_long = len(numbers) > transfer.STREAMS
         batches = (list(numbers[start : start + step]) for start in range(0, len(numbers), step))
         return self._tiles_of(chain.from_iterable(self._list_tiles(each).bundles for each in batches))
 
@@ -49,9 +51,7 @@ class Download:
         """All of the result's bytes, a few megabytes at a time. Each item is some tiles, end to end."""
         count, total = math.prod(self._outline.grid), manifests.tile_count(self._outline)
         step, found, done = self._listed_at_once(count, bundles.MOST_SPAN), [0], 0
-        self._name = (
-            secrets.token_hex(8) if self._outline.size_bytes > STREAMS * bundles.BUNDLE_BYTES else None
-        )
+        self._is_long = self._outline.size_bytes > STREAMS * bundles.BUNDLE_BYTES
 
         def listed(start: int) -> list[bundles.Signed]:
             listing = self._list(bundles.Asked(start=start, stop=min(start + step, count)))
@@ -76,7 +76,9 @@ class Download:
 
     def digests(self, numbers: Sequence[int]) -> dict[int, str]:
         """Of those of these tiles that are not empty."""
-        listed = self._list_tiles(list(numbers)).bundles
+        starts = range(0, len(numbers), bundles.MOST_TILES)
+        listings = (self._list_tiles(list(numbers[at : at + bundles.MOST_TILES])) for at in starts)
+        listed = chain.from_iterable(each.bundles for each in listings)
         return {number: digest for each in listed for number, digest in _parts(each)}
 
     def _listed_at_once(self, count: int, most: int) -> int:
@@ -91,7 +93,8 @@ class Download:
             raise
 
     def _list(self, asked: bundles.Asked) -> bundles.Listing:
-        path, named = f"/jobs/{self._job}/bundle-urls", asked.model_copy(update={"download": self._name})
+        path = f"/jobs/{self._job}/bundle-urls"
+        named = asked.model_copy(update={"download": self._name if self._is_long else None})
         for _ in range(READS):
             listing = self._service.call(bundles.Listing, "POST", path, named)
             if listing.streams:

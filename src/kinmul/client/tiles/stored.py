@@ -19,6 +19,7 @@ from kinmul.client.records import Provenance
 from kinmul.client.tiles import manifests, records
 from kinmul.client.tiles.download import Download
 from kinmul.client.tiles.held import HeldTiles, NotHeld
+from kinmul.client.tiles.tiling import Tiling
 from kinmul.client.transport.ids import open_blocks
 from kinmul.client.transport.service import ServiceConnection
 from kinmul.client.transport.transfer import Progress
@@ -91,8 +92,7 @@ class Described:
     @property
     def shape(self) -> tuple[int, int]:
         """The numbers of samples in the first cohort and in the second."""
-        rows, columns = self.outline.shape
-        return (columns, rows) if self.outline.transposed else (rows, columns)
+        return Tiling(self.outline).shape
 
     @property
     def row_samples(self) -> list[str] | None:
@@ -292,13 +292,15 @@ class StoredResult(Described):
             yield segment
         self._small_answer = kept
 
-    def _stored(self, numbers: Sequence[int]) -> Iterator[tuple[int, bytes]]:
+    def _stored(
+        self, numbers: Sequence[int], download: Download | None = None
+    ) -> Iterator[tuple[int, bytes]]:
         asked = iter(numbers)
         listing, self._listing = (
             self._listing if time.monotonic() < self._listed_at + AT_ONCE_S else None,
             None,
         )
-        for number, data in self._download().tiles(numbers, listing):
+        for number, data in (download or self._download()).tiles(numbers, listing):
             yield from ((empty, EMPTY_TILE) for empty in iter(asked.__next__, number))
             yield number, data
         yield from ((empty, EMPTY_TILE) for empty in asked)

@@ -1,9 +1,8 @@
 """Indexing a dense result like a numpy array, while fetching only the tiles that the index touches."""
 
 import threading
-from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
-from itertools import count, product
+from itertools import product
 from typing import Generic, Self, TypeVar, overload
 
 import numpy as np
@@ -11,20 +10,18 @@ from numpy.typing import DTypeLike, NDArray
 
 from kinmul.client.tiles.indexing import EntryIndex, TableIndex, by_band, split_index
 from kinmul.client.tiles.stored import StoredResult
+from kinmul.client.tiles.tiling import Bands, Tiling
 from kinmul.client.transport.service import ServiceConnection
 from kinmul.client.transport.transfer import Progress
-from kinmul.data.threads import in_order
 from kinmul.protocol import models
 
 R = TypeVar("R")
 S = TypeVar("S", bound=np.generic)  # the type of an entry
 
-Bands = tuple[int, int]  # of rows and of columns, as the reader sees the table
-
 KEPT_BYTES = 256 << 20
 
 
-class TiledMatrix(StoredResult, Generic[S]):
+class TiledMatrix(StoredResult, Tiling, Generic[S]):
     """What tables and relationship matrices have in common."""
 
     dtype: np.dtype[S]
@@ -58,35 +55,6 @@ class TiledMatrix(StoredResult, Generic[S]):
             return self._points(rows.ravel(), columns.ravel()).reshape(rows.shape)[()]
         return self._grid(rows.ravel(), columns.ravel()).reshape(rows.shape + columns.shape)
 
-    @property
-    def tile_shape(self) -> tuple[int, int]:
-        """The rows and columns of one tile, which is the least that a read fetches."""
-        height, width = self.outline.chunk_shape
-        return (width, height) if self.outline.transposed else (height, width)
-
-    chunk_shape = tile_shape  # Zarr's word for it
-
-    @property
-    def bands(self) -> list[Bands]:
-        """The row band and column band of every tile."""
-        down, across = (-(-size // step) for size, step in zip(self.shape, self.tile_shape, strict=True))
-        return list(product(range(down), range(across)))
-
-    def locate(self, bands: Bands) -> tuple[int, bool]:
-        """The number of the stored tile that holds these bands, and whether it holds them transposed."""
-        row, column = bands[::-1] if self.outline.transposed else bands
-        mirrored = self.outline.symmetric and row > column
-        if mirrored:
-            row, column = column, row
-        return row * self.outline.grid[1] + column, mirrored != self.outline.transposed
-
-    def places(self, wanted: Iterable[Bands]) -> dict[int, list[Bands]]:
-        """Groups `wanted` by stored tile, so that a tile on both sides of the diagonal is fetched once."""
-        places = defaultdict(list)
-        for bands in wanted:
-            places[self.locate(bands)[0]].append(bands)
-        return places
-
     def each_block(
         self, use: Callable[[int, int, NDArray[S]], R], progress: Progress | None = None
     ) -> Iterator[R]:
@@ -100,29 +68,6 @@ class TiledMatrix(StoredResult, Generic[S]):
         return self._visit(
             self.bands, lambda at, entries: use(at[0] * height, at[1] * width, entries), progress
         )
-
-    def _each_block_in_order(
-        self, use: Callable[[int, int, NDArray[S]], R], progress: Progress | None
-    ) -> Iterator[R]:
-        """As `each_block`, row by row. Up to half of a symmetric table's stored bytes wait in memory."""
-        places, (height, width) = self.places(self.bands), self.tile_shape
-        fetched, waiting = self._stored(list(places)), dict[int, bytes]()
-
-        def tiles() -> Iterator[tuple[Bands, bytes]]:
-            for bands in self.bands:
-                number = self.locate(bands)[0]
-                if bands == places[number][0]:
-                    waiting[number] = next(fetched)[1]
-                    if progress:
-                        progress(next(counted), len(places))
-                yield bands, waiting.pop(number) if bands == places[number][-1] else waiting[number]
-
-        def serve(tile: tuple[Bands, bytes]) -> R:
-            bands, data = tile
-            return use(bands[0] * height, bands[1] * width, self._orient(bands, self._expand(data)))
-
-        counted = count(1)
-        return in_order(serve, tiles(), self._threads)
 
     def _expand(self, data: bytes) -> NDArray[S]:
         """The entries of a stored tile."""

@@ -9,7 +9,7 @@ import msgspec
 from fastapi import APIRouter, Header, Query, Request, Response
 
 from kinmul.coordinator import admission
-from kinmul.coordinator.api.tables import first_reading, prepare_for_manifest
+from kinmul.coordinator.api.tables import committed_so_far, first_reading, prepare_for_manifest
 from kinmul.coordinator.reports import report, reports
 from kinmul.coordinator.service import (
     Caller,
@@ -119,11 +119,13 @@ async def get_job(
     wait: Annotated[float, Query(ge=0)] = 0,
     archived: bool = False,
     result: bool = False,
+    committed_from: Annotated[int | None, Query(ge=0)] = None,
 ) -> Response:
     """Returns the job's report as soon as the job has ended, or after `wait` seconds (at most 30).
 
     With `archived`, a job that is done is also waited for until its whole table is in the store. With
-    `result`, its report also has what it takes to read a small table.
+    `result`, its report also has what it takes to read a small table. With `committed_from`, the report of a
+    running job for a dense table lists its committed tiles, if there are at least so many.
     """
     service, whose = service_of(request), whose_jobs(request, everyone)
     job, more = await _awaited(service, whose, job_id, min(wait, models.MAX_WAIT_S), archived), b""
@@ -131,6 +133,8 @@ async def get_job(
         more = await first_reading(service, whose, job, request.url.hostname)
     elif result and job.repairing and await service.ledger.tables.is_readable(job.table_id):
         more = b'"readable":true,'
+    elif committed_from is not None and whose and job.state == "running":
+        more = await committed_so_far(service, job, committed_from)
     body = b"{" + more + (await report(service, job)).model_dump_json().encode()[1:]
     return Response(body, media_type="application/json")
 

@@ -1,6 +1,7 @@
 """Routes for reading finished tables. The tiles themselves come from the gateways."""
 
 import gzip
+import math
 import time
 from collections.abc import Iterable, Iterator
 from functools import partial
@@ -23,6 +24,7 @@ from kinmul.ledger.records.segments import StoredSegment
 from kinmul.ledger.records.tables import TableRecord
 from kinmul.planning import costs
 from kinmul.protocol import bundles, models
+from kinmul.protocol.outcomes import MOST_EARLY_TILES, Committed
 
 TILE_ENTRY_BYTES = 75  # a tile's number and digest in the manifest
 SHORT_BYTES = 8 << 10  # a manifest that takes less time to send than to compress
@@ -106,7 +108,7 @@ async def bundle_urls(
         return service.gateways.urls([path], user.name, request.url.hostname)[0]
 
     if asked.chunks or asked.by_tile:
-        placed = await locate_tiles(service, user.name, job_id, asked.chunks or [asked.start])
+        placed = await locate_tiles(service, user.name, job_id, asked.chunks or [asked.start], asked.early)
         tiles = [(tile, placed[tile]) for tile in asked.chunks]
         tiles = tiles or [(tile, segment) for segment in placed.values() for tile in segment.parts]
         parts, cut = len(tiles), partial(bundling.of_tiles, tiles, sign)
@@ -143,6 +145,18 @@ async def first_reading(service: Service, user: str, job: JobRecord, host: str |
     placed = await service.ledger.tables.locate(user, job.id, [0])
     listing = bundling.of_tiles([*placed.items()], lambda path: service.gateways.urls([path], user, host)[0])
     return b'%s"listing":%s,' % (fields, listing.model_dump_json().encode())
+
+
+async def committed_so_far(service: Service, job: JobRecord, fewest: int) -> bytes:
+    """The field that an `Outcome` adds to a running job's report, as JSON with a comma after it."""
+    plan = job.plan
+    if plan.reducer.kind != "table" or job.tiles_total > MOST_EARLY_TILES or job.tiles_committed < fewest:
+        return b""
+    outline = manifests.outline_of(
+        job.id, plan, job.transposed, 4 * job.tiles_total * math.prod(plan.tile_shape)
+    )
+    tiles = await service.ledger.tables.committed(job.table_id) if job.tiles_committed else []
+    return b'"committed":%s,' % Committed(outline=outline, tiles=tiles).model_dump_json().encode()
 
 
 async def labelled_side(service: Service, table: TableRecord) -> str | None:
@@ -192,9 +206,9 @@ async def find_table(
 
 
 async def locate_tiles(
-    service: Service, user: str, job_id: str, tiles: list[int]
+    service: Service, user: str, job_id: str, tiles: list[int], early: bool = False
 ) -> dict[int, StoredSegment]:
-    placed = await service.ledger.tables.locate(user, job_id, tiles)
+    placed = await service.ledger.tables.locate(user, job_id, tiles, early=early)
     if absent := [tile for tile in tiles if tile not in placed]:
         raise await _why_not(service, user, job_id, f"its manifest has no tile {absent[0]:,}")
     return placed

@@ -11,6 +11,7 @@ from kinmul.coordinator.ids import lists_of
 from kinmul.coordinator.results.provenance import provenance
 from kinmul.data.labels import SPREAD
 from kinmul.ledger.records.tables import TableRecord
+from kinmul.planning.plan import Plan
 from kinmul.protocol import models
 from kinmul.protocol.segments import EMPTY_TILE_DIGEST
 
@@ -44,6 +45,22 @@ def has_few_ids(table: TableRecord) -> bool:
     return all(len(zlib.decompressobj().decompress(each, FEW_IDS_BYTES)) < FEW_IDS_BYTES for each in sides)
 
 
+def outline_of(job_id: str, plan: Plan, transposed: bool, size_bytes: int) -> models.Outline:
+    return models.Outline(
+        job=job_id,
+        reducer=plan.reducer.kind,
+        minimum=plan.reducer.minimum,
+        within=plan.reducer.within,
+        shape=(plan.a.samples, plan.b.samples),
+        markers=plan.markers,
+        chunk_shape=plan.tile_shape,
+        grid=plan.grid,
+        symmetric=plan.symmetric,
+        transposed=transposed,
+        size_bytes=size_bytes,
+    )
+
+
 def head(
     job_id: str,
     table: TableRecord,
@@ -73,20 +90,7 @@ def head(
     ids = {field: raw for field, raw in ids.items() if field not in apart}
     firsts = {field: next(first for first in ids if ids[first] == ids[field]) for field in ids if compact}
     same_as = {field: first for field, first in firsts.items() if field != first and ids[field] != _NULL}
-    plan = table.plan
-    outline = models.Outline(
-        job=job_id,
-        reducer=plan.reducer.kind,
-        minimum=plan.reducer.minimum,
-        within=plan.reducer.within,
-        shape=(plan.a.samples, plan.b.samples),
-        markers=plan.markers,
-        chunk_shape=plan.tile_shape,
-        grid=plan.grid,
-        symmetric=plan.symmetric,
-        transposed=table.transposed,
-        size_bytes=table.size_bytes,
-    )
+    outline = outline_of(job_id, table.plan, table.transposed, table.size_bytes)
     rest: dict[str, object] = {
         "row_digest": table.row_digest,
         "column_digest": table.column_digest,

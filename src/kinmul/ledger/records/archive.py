@@ -106,11 +106,13 @@ SELECT behind.*, page.* FROM behind, share, LATERAL (
                 ORDER BY tile LIMIT most)) AS listed) AS found) AS page
 """
 
-# A job of several steps can only be repeated as a whole, which is too dear for a mere delay.
+# A job of several steps can only be repeated as a whole, which is too dear for a mere delay. Nor is a
+# running job interrupted for a reader who comes early, and who can fetch that segment later.
 _LATE = f"""
 SELECT DISTINCT table_id, holders, again OR has_steps AS only_if_down FROM wanted_segments AS wanted,
     LATERAL (SELECT id || attempt AS table_id, plan -> 'reducer' ->> 'kind' = ANY (%(analyses)s::text[])
-        AS has_steps FROM jobs WHERE id = job_id AND {_BEHIND} AND error IS NULL OFFSET 0) AS job,
+        AS has_steps FROM jobs WHERE id = job_id AND {_BEHIND} AND state = 'done' AND error IS NULL OFFSET 0
+    ) AS job,
     LATERAL (SELECT holders, again FROM unarchived_segments
         WHERE job_id = wanted.job_id AND tile = wanted.tile OFFSET 0) AS held
 WHERE until > now()

@@ -62,8 +62,10 @@ class Span(msgspec.Struct, frozen=True):
 PAGE_SEGMENTS = 256
 _TILE_DIGEST = np.dtype([("tile", "<u4"), ("digest", "V32")])
 
-_READABLE = f"""j.id = %(id)s AND j.state = 'done' AND NOT j.deleted
-    AND (j.user_name = %(user)s OR {RESULT_IS_SHARED})"""
+_PERMITTED = f"j.id = %(id)s AND NOT j.deleted AND (j.user_name = %(user)s OR {RESULT_IS_SHARED})"
+_READABLE = f"{_PERMITTED} AND j.state = 'done'"
+_READABLE_EARLY = f"""{_PERMITTED} AND j.state IN ('running', 'done')
+    AND j.plan -> 'reducer' ->> 'kind' = 'table'"""
 
 _TABLE = f"""
 SELECT j.table_id, j.plan, j.transposed, t.version, t.ended_at AS computed_at, j.a, b.id AS b,
@@ -87,6 +89,10 @@ SELECT j.table_id, span.* FROM jobs j, LATERAL (
             FILTER (WHERE {HAS_RECORDS}) || ']' AS listed
     FROM segments WHERE {_IN_SPAN}) AS span
 WHERE {_READABLE}
+"""
+_COMMITTED = """
+SELECT coalesce(json_agg(number), '[]')::text AS tiles
+FROM segments, unnest(tile || following) AS number WHERE job_id = %(id)s AND good
 """
 _PAGE = f"""{IN_INDEX_ORDER}
 SELECT tile, array_to_json(following)::text AS following, size_bytes, digest, index FROM segments
@@ -197,15 +203,26 @@ class Tables:
         rows = await self._read(_SPAN, values)
         return msgspec.convert(rows[0], Span) if rows else None
 
-    async def locate(self, user: str, job_id: str, tiles: list[int]) -> dict[int, StoredSegment]:
-        """The segment of each of these tiles that the table has, if it is done and the user may read it."""
-        sql = f"""WITH readable AS MATERIALIZED (SELECT table_id FROM jobs j WHERE {_READABLE})
+    async def committed(self, table_id: str) -> list[int]:
+        """Returns the numbers of a table's sound tiles. The caller decides who may know them."""
+        [row] = await self._database.run(_COMMITTED, {"id": job_of(table_id)}, confirm=False)
+        return msgspec.json.decode(row["tiles"], type=list[int])
+
+    async def locate(
+        self, user: str, job_id: str, tiles: list[int], *, early: bool = False
+    ) -> dict[int, StoredSegment]:
+        """The segment of each of these tiles that the table has, if it is done and the user may read it.
+
+        With `early`, a dense table's job may also be running.
+        """
+        readable = _READABLE_EARLY if early else _READABLE
+        sql = f"""WITH readable AS MATERIALIZED (SELECT table_id FROM jobs j WHERE {readable})
             {described(with_tiles("(TABLE readable)"))}"""
         values = {"user": user, "id": job_id, "tiles": tiles}
-        return by_tile(msgspec.convert(await self._read(sql, values), list[StoredSegment]), tiles)
+        return by_tile(msgspec.convert(await self._read(sql, values, readable), list[StoredSegment]), tiles)
 
-    async def _read(self, query: str, values: Row) -> list[Row]:
-        return was_read(await self._database.run(logging_read(query, "jobs j", _READABLE), values))
+    async def _read(self, query: str, values: Row, readable: str = _READABLE) -> list[Row]:
+        return was_read(await self._database.run(logging_read(query, "jobs j", readable), values))
 
     async def segments(self, table_id: str) -> list[StoredSegment]:
         """Those that have any bytes."""

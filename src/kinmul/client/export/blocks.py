@@ -1,0 +1,188 @@
+"""Fills the blocks of a table's draft, and knows which tile lies in each."""
+
+import math
+import threading
+from collections import Counter
+from collections.abc import Callable, Collection, Generator, Iterable, Iterator, Mapping, Sequence
+from contextlib import closing
+from pathlib import Path
+from typing import Any, NamedTuple, Protocol, TypeVar
+
+from kinmul.client.export.fetching import NotingDownload
+from kinmul.client.export.seals import Seals
+from kinmul.client.tiles.stored import THREADED_TILE_BYTES
+from kinmul.client.tiles.tiling import Bands, Tiling
+from kinmul.client.transport.transfer import Progress
+from kinmul.data.threads import in_order, threads_for
+
+MOST_THREADS = 8
+WAITING_BYTES = 256 << 20  # of tiles that wait in memory for their mirror image's band. More go to files
+
+T = TypeVar("T")
+Steps = Generator[None, None, None]  # each ends once a tile has been dealt with
+Fetch = Callable[[Sequence[int]], Iterator[tuple[int, bytes]]]
+
+
+class Writer(Protocol):
+    """A file format. A *place* is the band of rows and the band of columns of one of the table's blocks.
+
+    Several threads call `put`, `block_hash` and `stored` at once, for different places.
+    """
+
+    takes_whole_bands: bool  # one after another, and not single blocks in any order
+
+    def put(self, stored: bytes, places: Sequence[Bands]) -> list[str]:
+        """Writes a tile to these places, its own or its mirror image's. Returns each block's hash."""
+
+    def block_hash(self, place: Bands) -> str:
+        """Returns the hash of whatever lies at this place."""
+
+    def stored(self, place: Bands) -> bytes:
+        """Returns a sound block in the form in which the service stores its tile."""
+
+    def release(self, band: int) -> None:
+        """Says that nothing more is to be done in this band of rows for now."""
+
+    def finish(self, attributes: Mapping[str, Any]) -> None: ...
+
+    def close(self) -> None: ...
+
+
+class _Tile(NamedTuple):
+    data: bytes  # empty if it did not come
+    digest: str  # under which the service has listed it
+
+
+class _Waiting:
+    """Tiles of A·Aᵀ that lie at one of their two places. They are kept, so that each is fetched once."""
+
+    def __init__(self, folder: Path) -> None:
+        self._folder, self._lock, self._bytes = folder, threading.Lock(), 0
+        self.tiles: dict[int, _Tile] = {}  # those in files are without their data
+
+    def add(self, number: int, tile: _Tile) -> None:
+        with self._lock:
+            if self._bytes + len(tile.data) > WAITING_BYTES:
+                (self._folder / str(number)).write_bytes(tile.data)
+                tile = tile._replace(data=b"")
+            self.tiles[number] = tile
+            self._bytes += len(tile.data)
+
+    def take(self, number: int) -> _Tile:
+        with self._lock:
+            if number not in self.tiles:
+                return _Tile(b"", "")
+            tile = self.tiles.pop(number)
+            self._bytes -= len(tile.data)
+            if not tile.data:
+                tile = tile._replace(data=(self._folder / str(number)).read_bytes())
+                (self._folder / str(number)).unlink()
+            return tile
+
+
+class Blocks:
+    def __init__(self, tiling: Tiling, writer: Writer, draft: Path) -> None:
+        self.tiling, self.writer, self._waiting = tiling, writer, _Waiting(draft.parent)
+        self._seals = Seals(draft.with_name(f"{draft.name}.seals"), tiling)
+        self._tile_at = {place: tiling.locate(place)[0] for place in tiling.bands}  # row by row
+        self._tiles = len(set(self._tile_at.values()))
+        self._held: dict[Bands, str] = {}  # the digest of the tile at each place that is filled
+        self._unexamined = set(self._seals.earlier)
+        tile_bytes = 4 * math.prod(tiling.tile_shape)
+        self._threads = min(MOST_THREADS, threads_for(0)) if tile_bytes >= THREADED_TILE_BYTES else 0
+
+    def close(self) -> None:
+        self._seals.close()
+        self.writer.close()
+
+    def show(self, progress: Progress | None) -> None:
+        if progress:
+            progress(self._tiles * len(self._held) // len(self._tile_at), self._tiles)
+
+    def lacking(self, available: Collection[int] | None = None) -> list[Bands]:
+        """Returns the empty places, row by row: all, or those that can be filled from these tiles."""
+        empty = [place for place in self._tile_at if place not in self._held]
+        if available is None:
+            return empty
+        if self.writer.takes_whole_bands:
+            unready = {place[0] for place in empty if self._tile_at[place] not in available}
+            return [place for place in empty if place[0] not in unready]
+        return [place for place in empty if self._tile_at[place] in available]
+
+    def drop_changed(self, download: NotingDownload) -> None:
+        """Forgets each block whose tile has another digest now, as it may after being computed again."""
+        final = download.digests(sorted({*self._numbers(self._held), *self._waiting.tiles}))
+        self._held = {place: own for place, own in self._held.items() if own == final[self._tile_at[place]]}
+        for number in [
+            number for number, tile in self._waiting.tiles.items() if tile.digest != final[number]
+        ]:
+            self._waiting.take(number)
+
+    def fill(self, places: Sequence[Bands], download: NotingDownload, fetch: Fetch) -> Steps:
+        """Fills these places. `fetch` reads tiles through that download."""
+
+        def put(arrived: tuple[_Tile, Sequence[Bands]]) -> Sequence[Bands]:
+            tile, own = arrived
+            if tile.data:
+                for place, block_hash in zip(own, self.writer.put(tile.data, own), strict=True):
+                    self._seals.add(place, tile.digest, block_hash)
+                    self._held[place] = tile.digest
+            return own
+
+        yield from self._recover([place for place in places if place in self._unexamined], download)
+        empty = [place for place in places if place not in self._held]
+        yield from self._each(put, self._arriving(empty, fetch, download.listed), empty)
+
+    def _recover(self, places: Sequence[Bands], download: NotingDownload) -> Steps:
+        """Keeps those of an earlier command's blocks that are right."""
+        digests = download.digests(self._numbers(places))
+
+        def examine(place: Bands) -> Sequence[Bands]:
+            number, mirror = self._tile_at[place], (place[1], place[0])
+            if self._seals.had(place, digests[number], self.writer.block_hash(place)):
+                self._held[place] = digests[number]
+                if self.tiling.outline.symmetric and mirror not in self._seals.earlier:
+                    self._waiting.add(number, _Tile(self.writer.stored(place), digests[number]))
+            self._unexamined.remove(place)
+            return [place]
+
+        yield from self._each(examine, places, places)
+
+    def _each(
+        self, work: Callable[[T], Sequence[Bands]], items: Iterable[T], places: Sequence[Bands]
+    ) -> Steps:
+        """Works on several threads, and releases each band of rows as soon as the work in it has ended."""
+        left = Counter(row for row, _ in places)
+        across = range(-(-self.tiling.shape[1] // self.tiling.tile_shape[1]))
+        with closing(in_order(work, items, self._threads)) as results:
+            for done in results:
+                for row, _ in done:
+                    left[row] -= 1
+                    if left[row]:
+                        continue
+                    if self.writer.takes_whole_bands or all((row, each) in self._held for each in across):
+                        self.writer.release(row)
+                yield
+
+    def _arriving(
+        self, places: Sequence[Bands], fetch: Fetch, listed: Mapping[int, str]
+    ) -> Iterator[tuple[_Tile, Sequence[Bands]]]:
+        """Yields each tile with its places. For whole bands, a tile with two places is yielded for each."""
+        by_tile = self.tiling.places(places)
+        unfetched = {number for number in by_tile if number not in self._waiting.tiles}
+        fetched = fetch([number for number in by_tile if number in unfetched])
+        for own in [[place] for place in places] if self.writer.takes_whole_bands else by_tile.values():
+            number = self._tile_at[own[0]]
+            if number not in unfetched:
+                yield self._waiting.take(number), own
+                continue
+            unfetched.remove(number)
+            came, data = next(fetched)
+            assert came == number
+            tile, mirror = _Tile(data, listed[number]), (own[0][1], own[0][0])
+            if self.tiling.outline.symmetric and data and mirror not in own and mirror not in self._held:
+                self._waiting.add(number, tile)
+            yield tile, own
+
+    def _numbers(self, places: Iterable[Bands]) -> list[int]:
+        return sorted({self._tile_at[place] for place in places})
