@@ -1,5 +1,6 @@
 """The archiver's decisions, on a clock that the test sets."""
 
+import pytest
 from msgspec.structs import replace
 
 from kinmul.coordinator.results import backlog as rules
@@ -208,3 +209,46 @@ def test_during_an_upload_a_slow_holder_does_not_keep_the_archive_from_the_other
     others = calls_at(backlog, 1.5)
     assert len(others) == 4 and "w0" not in {call.holder for call in others}
     assert calls_at(backlog, 1.51) == []
+
+
+def resting_backlog(*tiles: UnarchivedTile, room: int = 1 << 40) -> Backlog:
+    backlog = backlog_of(streams=10_000)
+    backlog.may_rest, backlog.resting_bytes = {"t"}, room
+    for each in tiles:
+        backlog.add(each, rests_until=60)
+    return backlog
+
+
+def asked_for(backlog: Backlog, now: float) -> set[tuple[str, int]]:
+    calls = calls_at(backlog, now)
+    return {(entry.tile.table_id, entry.tile.tile) for call in calls for entry in call.entries}
+
+
+@pytest.mark.parametrize("end", ["nobody uses it", "its time is up", "somebody waits", "a read is late"])
+def test_a_table_in_use_rests_until(end):
+    backlog = resting_backlog(tile(0), tile(1), tile(2, "other"))
+    assert asked_for(backlog, 0) == {("other", 2)} and not backlog.only_rests
+    backlog.drop({"other"})
+    assert not asked_for(backlog, 59) and backlog.only_rests
+    if end == "nobody uses it":
+        backlog.may_rest = set()
+    elif end == "somebody waits":
+        backlog.hurry(["t"], 59)
+    elif end == "a read is late":
+        backlog.want([tile(0)], 59)
+    assert asked_for(backlog, 60 if end == "its time is up" else 59) == {("t", 0), ("t", 1)}
+    assert not backlog.only_rests
+
+
+def test_a_segment_rests_only_while_it_is_safe_in_two_racks():
+    backlog = resting_backlog(tile(0), tile(2), tile(4), replace(tile(6), awaited=True))
+    assert asked_for(backlog, 0) == {("t", 6)}
+    backlog.see_pool(POOL - {"w0"}, POOL - {"w0", "w3"}, 0)
+    assert asked_for(backlog, 0) == {("t", 0), ("t", 2)}
+
+
+def test_only_so_many_segments_rest_as_each_holder_has_room_for(monkeypatch):
+    tiles = [tile(number, holders=("w0", f"w{1 + number}")) for number in range(4)] + [tile(6)]
+    assert asked_for(resting_backlog(*tiles, room=4_000_000), 0) == {("t", 2), ("t", 3)}
+    monkeypatch.setattr(rules, "MOST_RESTING", 4)
+    assert asked_for(resting_backlog(*tiles), 0) == {("t", 6)}

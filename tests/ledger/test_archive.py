@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from kinmul.coordinator.jobs.owned import OwnedJob
 from kinmul.coordinator.jobs.watchdog import Watchdog
 from kinmul.ledger import Ledger
+from kinmul.ledger.records import archive
 from kinmul.ledger.records.archive import UnarchivedTile
 from kinmul.ledger.records.ownership import Fenced, JobProgress
 from kinmul.protocol.tiles import Release
@@ -204,3 +205,38 @@ async def test_an_owner_releases_the_tiles_that_another_coordinator_has_archived
         await owner.release_archived()
         for session in sessions.values():
             assert session.releases == [Release(job.id, (TILES[1].digest,), epoch=claim.epoch)]
+
+
+@pytest.mark.parametrize("is_large", [True, False])
+async def test_a_large_table_may_rest_while_it_is_computed_or_read(
+    desk: Desk, ledger: Ledger, is_large: bool
+):
+    async def may_rest(**news) -> bool:
+        [table] = await ledger.archive.backlog({}, **news)
+        return table.may_rest
+
+    job = await desk.job()
+    [claim] = await desk.claim()
+    tiles = [replace(tile, size=archive.RESTS_BEYOND_BYTES // (2 if is_large else 4)) for tile in TILES]
+    await ledger.ownership.commit(job.id, claim.epoch, tiles[:3], JobProgress(), finished=False)
+    assert await may_rest() == is_large
+    await ledger.ownership.commit(job.id, claim.epoch, tiles, JobProgress(), finished=True)
+    desk.server.sql("UPDATE jobs SET ended_at = now() - interval '1 minute'")
+    assert not await may_rest()
+    assert await may_rest(read=[job.id]) == is_large
+    desk.server.sql("UPDATE archive_leases SET read_until = now()")
+    assert not await may_rest()
+    await ledger.archive.refused(job.id, "the store is full")
+    assert not await may_rest(read=[job.id])
+
+
+async def test_the_archiver_learns_of_a_reader_at_another_coordinator_and_of_a_drain(
+    desk: Desk, ledger: Ledger
+):
+    job_id = await desk.done()
+    await ledger.archive.backlog({}, archiver="one")
+    desk.server.sql("UPDATE archive_leases SET lease_until = now() + interval '5 s'")
+    await ledger.archive.backlog({}, archiver="other", read=[job_id])
+    archive.hurry(desk.server.config, [job_id])
+    told = "SELECT isfinite(read_until) AND isfinite(hurried_until) FROM archive_leases"
+    assert desk.server.sql(told) == [True]

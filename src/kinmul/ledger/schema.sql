@@ -377,7 +377,8 @@ CREATE UNLOGGED TABLE archive_leases (
     job_id text NOT NULL,
     archiver text NOT NULL,
     lease_until timestamp with time zone NOT NULL,
-    hurried_until timestamp with time zone DEFAULT '-infinity'::timestamp with time zone NOT NULL
+    hurried_until timestamp with time zone DEFAULT '-infinity'::timestamp with time zone NOT NULL,
+    read_until timestamp with time zone DEFAULT '-infinity'::timestamp with time zone NOT NULL
 );
 
 CREATE TABLE audit (

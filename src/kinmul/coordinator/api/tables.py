@@ -91,7 +91,7 @@ async def table_urls(
     placed = await locate_tiles(service, user.name, job_id, asked.chunks)
     paths = [signing.tile_path(placed[tile].table_id, placed[tile].tile, tile) for tile in asked.chunks]
     urls = service.gateways.urls(paths, user.name, request.url.hostname)
-    return models.Urls(urls=urls, streams=_streams(service, user.name, asked.download))
+    return models.Urls(urls=urls, streams=_streams(service, user.name, job_id, asked.download))
 
 
 @router.post("/bundle-urls", response_model=bundles.Listing)
@@ -117,7 +117,7 @@ async def bundle_urls(
     else:
         raise await _why_not(service, user.name, job_id, JUST_FINISHED)
     listing = cut() if parts <= FEW_PARTS else await service.aside(cut)
-    share = _streams(service, user.name, asked.download)
+    share = _streams(service, user.name, job_id, asked.download)
     listing = listing.model_copy(update={"streams": share and max(1, share // TILES_PER_BUNDLE)})
     return Response(listing.model_dump_json(), media_type="application/json")
 
@@ -172,9 +172,10 @@ def prepare_for_manifest(service: Service, tiles: int) -> None:
     service.offload.prepare(TILE_ENTRY_BYTES * tiles, manifests.head)
 
 
-def _streams(service: Service, user: str, download: str | None) -> int | None:
+def _streams(service: Service, user: str, job_id: str, download: str | None) -> int | None:
     if not download:
         return None
+    service.runner.archiver.note_reader(job_id)
     uploading = service.runner.archiver.is_anyone_uploading
     return service.runner.readers.streams_for(user, download, time.monotonic(), yielding=uploading)
 

@@ -16,7 +16,7 @@ import msgspec
 
 from kinmul.config import Config
 from kinmul.coordinator.results import late_reads, second_racks
-from kinmul.coordinator.results.backlog import RELAY, Backlog, Call, Entry
+from kinmul.coordinator.results.backlog import LONGEST_REST_S, RELAY, Backlog, Call, Entry
 from kinmul.coordinator.results.losses import Losses
 from kinmul.coordinator.results.pacing import Pace
 from kinmul.engine.client import Engine
@@ -25,6 +25,7 @@ from kinmul.gateway import packing
 from kinmul.integrity import bucket, marks
 from kinmul.ledger import Ledger
 from kinmul.ledger.records.archive import TILES_AT_ONCE, UnarchivedTile
+from kinmul.ledger.records.limits import backlog_limit
 from kinmul.ledger.records.segments import StoredSegment
 from kinmul.pool.sessions import Pool
 from kinmul.protocol.tiles import Copied, Copy, Release
@@ -57,6 +58,12 @@ def streams_for(config: Config) -> int:
     return config.policy.archive_streams or (EXTERNAL_STREAMS if config.external.store_urls else bundled)
 
 
+def resting_bytes(config: Config, live_workers: int) -> int:
+    """For each holder. All archivers together leave the backlog at half the size at which new jobs wait."""
+    share = backlog_limit(config, live_workers) // max(1, live_workers)  # each segment has two holders
+    return min(share, config.worker.tile_bytes // 4) // max(1, len(config.nodes_of("coordinator")))
+
+
 class Archiver:
     def __init__(
         self,
@@ -70,10 +77,11 @@ class Archiver:
         name: str = "",
     ) -> None:
         self._ledger, self._pool, self._engine, self._reopened = ledger, pool, engine, reopened
-        self._store, self._gateway = store, gateway
+        self._config, self._store, self._gateway = config, store, gateway
         self._name = name  # of its coordinator
         self._needs_store = config.policy.wait_for_archive  # for a job to be done
         self._hurried: set[str] = set()  # until the ledger knows
+        self._read: set[str] = set()  # jobs, likewise
         self._got_on_at = time.monotonic()  # when it last had nothing to do, or recorded something
         self._bucket_owner: str | None = None  # the ledger that was last found to belong with the bucket
         self._backlog = Backlog(streams_for(config))
@@ -106,6 +114,10 @@ class Archiver:
         self._hurried.update(table_ids)
         self.wake()
 
+    def note_reader(self, job_id: str) -> None:
+        """This job's result is being downloaded, so its archiving may rest for the next few seconds."""
+        self._read.add(job_id)
+
     async def _follow_ledger(self) -> None:
         """Reads after it has written, so that it does not read back a tile that it has just archived."""
         self._woken.clear()
@@ -129,20 +141,24 @@ class Archiver:
         enough = TILES_AT_ONCE // max(1, len(tables))
         skip = {name for name, table in tables.items() if sum(not e.stuck for e in table.values()) > enough}
         hurried, self._hurried = self._hurried, set()
+        read, self._read = self._read, set()
         behind = await self._ledger.archive.backlog(
-            self._after, skip, archiver=self._name, able=self._is_able(), hurried=hurried
+            self._after, skip, archiver=self._name, able=self._is_able(), hurried=hurried, read=read
         )
         now = time.monotonic()
         self._after = {
             each.id: self._after[each.id] for each in behind if each.id in skip & self._after.keys()
         }
         for table in behind:
+            pack_at = now + PACK_AFTER_S * table.growing if table.sparse else None
             for tile in table.tiles:
-                self._backlog.add(tile, pack_at=now + PACK_AFTER_S * table.growing if table.sparse else None)
+                self._backlog.add(tile, pack_at, rests_until=now + LONGEST_REST_S)
             self._backlog.want([tile for tile in table.tiles if tile.wanted], now)
             if table.more:
                 self._after[table.id] = table.tiles[-1].tile
         self._backlog.hurry((table.id for table in behind if table.awaited), now)
+        self._backlog.may_rest = {table.id for table in behind if table.may_rest}
+        self._backlog.resting_bytes = resting_bytes(self._config, self._pool.live_count)
         self._backlog.keep_only({table.id for table in behind}, now)
 
     async def _look_for_uploads(self) -> None:
@@ -164,7 +180,7 @@ class Archiver:
 
     def _is_able(self) -> bool:
         """An archiver that gets nowhere may be the one that is cut off. It then lets others try too."""
-        if not self._backlog.tables:
+        if not self._backlog.tables or self._backlog.only_rests:
             self._got_on_at = time.monotonic()
         return self._pool.live_count > 0 and time.monotonic() - self._got_on_at < STUCK_S
 

@@ -4,6 +4,9 @@ A call asks one worker to copy a batch of tiles, one after another. So the calls
 that the store sees. There are enough to keep the store busy, and few enough that an upload, a reader's tile
 or a job's input does not wait in a long queue there. That queue is one of bytes, so a large segment takes
 several streams.
+
+While a large table is computed or downloaded, its segments rest on their two holders. Copying them then would
+take disk and cores from somebody who waits, for the sake of a third copy that nobody waits for.
 """
 
 import itertools
@@ -36,6 +39,8 @@ FAILING_SHARE = 0.25  # so many streams more may go to workers whose last call a
 RELAY = "this node's gateway"  # in place of a holder: it fetches the tile and writes it to the store
 # Below this size an object costs the store more than its bytes do.
 SMALL_BYTES, PACK_SEGMENTS = MIB // 4, 2048
+LONGEST_REST_S = 60.0  # so that losing both holders costs little of a long job
+MOST_RESTING = 1024  # segments, since each plan looks at them all
 
 
 @dataclass(eq=False, slots=True)
@@ -44,7 +49,8 @@ class Entry:
     calls: list["Call"] = field(default_factory=list)
     lacking: set[str] = field(default_factory=set)  # workers that found it neither on disk nor in the store
     stored: bool = False
-    stuck: bool = False  # nobody could be asked for it when the calls were last planned
+    stuck: bool = False  # it rested, or nobody could be asked for it, when the calls were last planned
+    rests_until: float = 0  # at the latest
     reported_lost: bool = False
     unrelayed_since: float = math.inf
     look_at: float = 0
@@ -75,6 +81,9 @@ class Backlog:
         self.tables: dict[str, dict[int, Entry]] = {}
         self.yielding = False  # jobs need the store
         self.share = 1.0  # of the streams, for tiles that nobody waits for: see `pacing`
+        self.may_rest: Set[str] = set()  # tables
+        self.resting_bytes = 0  # that each holder has room for
+        self.only_rests = False  # all of its segments rested when the calls were last planned
         self._streams = streams
         self._calls: set[Call] = set()
         self._planned: deque[Call] = deque()
@@ -87,14 +96,14 @@ class Backlog:
         self._retry_at: dict[str, float] = {}
         self._failing: set[str] = set()  # they answer, but their disk or their link to the store does not
 
-    def add(self, tile: UnarchivedTile, pack_at: float | None = None) -> Entry:
+    def add(self, tile: UnarchivedTile, pack_at: float | None = None, rests_until: float = 0) -> Entry:
         """Give `pack_at` only for a sparse table. A dense one may have equal segments, which share a file."""
         table = self.tables.setdefault(tile.table_id, {})
         known = table.get(tile.tile)
         if not known or known.tile.epoch < tile.epoch or known.tile.ledger != tile.ledger:
             # Earlier versions stored empty tiles, which share a file too.
             suits = tile.size_bytes <= SMALL_BYTES and tile.digest != EMPTY_TILE_DIGEST
-            table[tile.tile] = Entry(tile, pack_at=pack_at if suits else None)
+            table[tile.tile] = Entry(tile, pack_at=pack_at if suits else None, rests_until=rests_until)
             return table[tile.tile]
         if known.pack_at is not None and pack_at is not None:
             known.pack_at = min(known.pack_at, pack_at)
@@ -151,9 +160,14 @@ class Backlog:
         wanted_first: list[tuple[Entry, str]] = []
         others: list[tuple[Entry, str]] = []
         lost, to_pack = [], defaultdict[str, list[Entry]](list)
+        resting = self._resting(now)
+        self.only_rests = 0 < len(resting) == sum(map(len, self.tables.values()))
         for entry in self._in_turn(now):
             wanted = entry.wanted_until > now
             if entry.stored or any(now < call.late_at for call in entry.calls):
+                continue
+            if entry in resting:
+                entry.stuck = True
                 continue
             if entry.pack_at is not None and not wanted:
                 to_pack[entry.tile.table_id] += [] if entry.calls else [entry]
@@ -230,6 +244,21 @@ class Backlog:
             size = sum(map(call.sizes.__getitem__, answer.stored))
             took_s = min((now - call.began) / size, 4 * self._tile_s + 0.01)
             self._tile_s += (took_s - self._tile_s) / 8
+
+    def _resting(self, now: float) -> set[Entry]:
+        """The segments that are left on their holders for now. One that has lost a copy is not among them."""
+        resting, taken = set[Entry](), Counter[str]()
+        tables = [name for name in self.tables if name in self.may_rest]
+        for table_id in (name for name in tables if self._hurried_until.get(name, 0) <= now):
+            for entry in self.tables[table_id].values():
+                tile = entry.tile
+                if now >= entry.rests_until or tile.awaited or entry.stored or entry.calls or entry.lacking:
+                    continue
+                has_room = all(taken[name] + tile.size_bytes <= self.resting_bytes for name in tile.holders)
+                if has_room and self._answering >= set(tile.holders) and len(resting) < MOST_RESTING:
+                    resting.add(entry)
+                    taken.update(dict.fromkeys(tile.holders, tile.size_bytes))
+        return resting
 
     def _relay_failed(self, entry: Entry, now: float) -> None:
         """Holders that keep sending the tile neither to the store nor here are taken to lack it."""

@@ -5,8 +5,8 @@ from collections.abc import Collection, Mapping, Sequence
 import msgspec
 
 from kinmul.analyses.kinds import OF_SEVERAL_STEPS
-from kinmul.config import Config
-from kinmul.ledger.connect import current_connection
+from kinmul.config import MIB, Config
+from kinmul.ledger.connect import current_connection, short_connection
 from kinmul.ledger.database import Database, as_json
 from kinmul.ledger.records.ownership import IN_TWO_RACKS, LOCK_JOB, finish
 from kinmul.ledger.records.room import HAS_MINIMUM
@@ -17,6 +17,10 @@ TILES_AT_ONCE = 1024  # that one call returns, shared among the tables
 FEWEST_OF_A_TABLE = 16
 TABLES_AT_ONCE = 256
 LEASE_S = 3
+# A table's first bytes are archived at once. They cost little, and show early whether the store takes them.
+RESTS_BEYOND_BYTES = 64 * MIB
+BEFORE_READING_S = 2.0  # from a job's end, within which its reader has usually begun
+READING_S = 4.0  # from a download's last request for URLs. It renews its share of the streams twice as often
 
 
 class UnarchivedTile(msgspec.Struct, frozen=True):
@@ -31,6 +35,7 @@ class UnarchivedTile(msgspec.Struct, frozen=True):
     wanted: bool = False  # by a reader who could not get it from its holders
     pack: str | None = None  # once it is stored with others: their object's digest, and its place in that
     start: int = 0
+    awaited: bool = False  # its job is not done without a copy in the store, or in another rack
 
 
 class LateSegment(msgspec.Struct, frozen=True):
@@ -48,6 +53,7 @@ class UnarchivedTable(msgspec.Struct, frozen=True):
     more: bool  # there may be tiles after these
     sparse: bool = False
     growing: bool = False  # further tiles are being computed
+    may_rest: bool = False  # it is large, and archiving it now would slow its job or its download
 
 
 # Tables that nobody can read any more keep their rows until the collector comes by.
@@ -66,6 +72,13 @@ _DUE = f"""ARRAY(
     UNION SELECT job_id FROM archive_leases WHERE hurried_until > now()
     UNION SELECT unnest(%(hurried)s::text[]))"""
 _DUE_JOBS = f"(SELECT * FROM jobs WHERE id = ANY ({_DUE}) OFFSET 0) AS jobs"
+_MAY_REST = f"""committed_bytes > {RESTS_BEYOND_BYTES} AND no_room IS NULL
+    AND NOT ({HAS_MINIMUM} OR repairing)
+    AND (active OR ended_at > now() - interval '{BEFORE_READING_S} s' OR read_until > now())"""
+# Rows that an archiver has locked are passed over, or it and a drain could each wait for the other.
+_HURRY = f"""UPDATE archive_leases SET hurried_until = now() + interval '{WANTED_S} s'
+WHERE job_id = ANY (ARRAY(
+    SELECT job_id FROM archive_leases WHERE job_id = ANY (%(hurried)s::text[]) FOR UPDATE SKIP LOCKED))"""
 
 # A lease only spares work that is safe to do twice. One that ends later than a new one would was given before
 # the clock was put back. Archivers take turns here, so that two cannot each hold a row that the other wants.
@@ -80,13 +93,15 @@ WHERE {_BEHIND} AND NOT EXISTS (
         AND (archiver <> %(archiver)s OR lease_until > now() + interval '{LEASE_S - 1} s') OFFSET 0)
     AND %(able)s
 ON CONFLICT (job_id) DO UPDATE SET lease_until = excluded.lease_until;
-UPDATE archive_leases SET hurried_until = now() + interval '{WANTED_S} s'
-WHERE job_id = ANY (%(hurried)s::text[]);
+{_HURRY};
+UPDATE archive_leases SET read_until = now() + interval '{READING_S} s'
+WHERE job_id = ANY (ARRAY(SELECT table_id FROM jobs WHERE id = ANY (%(read)s::text[])));
 WITH behind AS (
     SELECT id AS job, id || attempt AS id, computed OR coalesce(hurried_until > now(), false) AS awaited,
-        {HAS_MINIMUM} AS sparse, active AND NOT computed AS growing
+        {HAS_MINIMUM} AS sparse, active AND NOT computed AS growing, ({_MAY_REST}) IS TRUE AS may_rest
     FROM {_DUE_JOBS} LEFT JOIN LATERAL (
-        SELECT archiver, hurried_until FROM archive_leases WHERE job_id = jobs.id OFFSET 0) AS lease ON true
+        SELECT archiver, hurried_until, read_until FROM archive_leases WHERE job_id = jobs.id OFFSET 0
+    ) AS lease ON true
     WHERE {_BEHIND} AND coalesce(archiver = %(archiver)s, true) ORDER BY accepted_at
 ), share AS (
     SELECT greatest({FEWEST_OF_A_TABLE}, {TILES_AT_ONCE} / greatest(1, count(*))) AS most FROM behind)
@@ -94,7 +109,7 @@ SELECT behind.*, page.* FROM behind, share, LATERAL (
     SELECT coalesce(json_agg(found ORDER BY wanted DESC, tile), '[]') AS tiles,
         count(*) FILTER (WHERE NOT wanted) = most AS more
     FROM (
-        SELECT id AS table_id, tile, epoch, digest, size_bytes, holders, again, wanted,
+        SELECT id AS table_id, tile, epoch, digest, size_bytes, holders, again, wanted, listed.awaited,
             {LEDGER_NAME} AS ledger
         FROM (
             SELECT *, true AS wanted FROM unarchived_segments
@@ -190,15 +205,17 @@ class Archive:
         archiver: str = "",
         able: bool = True,
         hurried: Collection[str] = (),
+        read: Collection[str] = (),
     ) -> list[UnarchivedTable]:
         """The tables that are behind and that no other archiver has leased. If it is `able`, this one does.
 
         Each has the segments that readers want, and its next ones `after` the one given unless it is in
-        `skip`. The archivers of the `hurried` tables learn that somebody waits for them.
+        `skip`. The archivers of the `hurried` tables learn that somebody waits for them. `read` names the
+        jobs whose results are being downloaded.
         """
         values = {"after": as_json(after), "skip": list(skip), "hurried": list(map(job_of, hurried))}
         return await self._database.read(
-            UnarchivedTable, _BACKLOG, values | {"archiver": archiver, "able": able}
+            UnarchivedTable, _BACKLOG, values | {"archiver": archiver, "able": able, "read": list(read)}
         )
 
     async def late(self) -> list[LateSegment]:
@@ -287,6 +304,12 @@ class Archive:
         sql = f"SELECT max(extract(epoch FROM now() - ended_at))::float8 AS waited FROM jobs WHERE {_BEHIND}"
         [row] = await self._database.run(sql, confirm=False)
         return float(row["waited"] or 0)
+
+
+def hurry(config: Config, table_ids: Collection[str]) -> None:
+    """Has these tables archived first for the next seconds. For a process that is not a coordinator."""
+    with short_connection(config) as connection:
+        connection.execute(_HURRY.encode(), {"hurried": list(table_ids)})
 
 
 def unarchived_tiles(config: Config) -> dict[str, int]:
