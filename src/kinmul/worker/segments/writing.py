@@ -36,6 +36,7 @@ class SegmentWriter:
         self._early: dict[int, tuple[MadeTile, Bytes]] = {}  # that wait for a tile before them
         self._made: list[MadeTile] = []
         self._buffer: list[Bytes] = []
+        self._buffered = 0  # bytes
         self._hash = blake3()
         self._turn = asyncio.Lock()
 
@@ -53,12 +54,16 @@ class SegmentWriter:
             while self._early and (due := self._early.pop(self.tiles[len(self._made)], None)):
                 self._made.append(due[0])
                 self._buffer.append(due[1])
-            if len(self._made) == len(self.tiles):
-                return await self._seal()
-            if sum(map(len, self._buffer)) >= BUFFER_BYTES:
-                expected = sum(each.size for each in self._made) * len(self.tiles) // len(self._made)
-                await self._files.append(self._draft, await self._hashed(), expected, checked=self._checked)
+                if len(self._made) == len(self.tiles):
+                    return await self._seal()
+                self._buffered += len(due[1])
+                if self._buffered >= BUFFER_BYTES:  # tile by tile, so that large ones are never joined
+                    await self._append()
         return None
+
+    async def _append(self) -> None:
+        expected = sum(each.size for each in self._made) * len(self.tiles) // len(self._made)
+        await self._files.append(self._draft, await self._hashed(), expected, checked=self._checked)
 
     async def _seal(self) -> Sealed:
         size = sum(each.size for each in self._made)
@@ -75,7 +80,7 @@ class SegmentWriter:
     async def _hashed(self) -> Bytes:
         """Empties the buffer."""
         data = self._buffer[0] if len(self._buffer) == 1 else b"".join(self._buffer)
-        self._buffer = []
+        self._buffer, self._buffered = [], 0
         if len(data) >= BUFFER_BYTES:
             await asyncio.to_thread(self._hash.update, data)
         else:
