@@ -20,7 +20,6 @@ _SAMPLE_BYTES = 1 << 15
 # Compressing a chunk takes as long as sending it over 2.5 Gbit/s, and so does each expanding of it. Common
 # variants would save a fifth, and rare ones 60%. See journal/uploads-through-gateways.md.
 WORTHWHILE_SAVING = 0.4
-SAMPLED_EVERY = 16  # chunks of an upload, to see whether they have become worth compressing
 
 Bytes = bytes | bytearray | memoryview
 

@@ -18,12 +18,14 @@ from kinmul.ledger.fairness import RESERVED, FairSlots, on_behalf_of
 from kinmul.ledger.records.members import Members
 from kinmul.ledger.records.upload_chunks import CountedChunk, Upload, UploadChunks
 from kinmul.protocol.tasks import Confirm
+from kinmul.store.client import checksum_of
 from kinmul.store.input_chunks import AT_ONCE, ChunkWriter
 
 
 class _Examined(NamedTuple):
     digest: str
     stored: chunks.Bytes
+    checksum: str  # of the stored bytes
     counts: Counts
 
 
@@ -37,7 +39,9 @@ class Intake:
     async def take(self, upload: Upload, number: int, body: chunks.Bytes, claimed: str | None) -> None:
         """Returns once the store has the chunk. `claimed` is its digest, if the uploader has given one."""
         try:
-            digest, stored, counts = await asyncio.to_thread(_examine, upload, number, body, claimed)
+            digest, stored, checksum, counts = await asyncio.to_thread(
+                _examine, upload, number, body, claimed
+            )
         except BadChunk as error:
             raise Refused("bad-input", f"chunk {number:,} {error}") from None
         if not await self._reservations.add(upload, (number, digest)):
@@ -47,7 +51,7 @@ class Intake:
         try:
             with on_behalf_of(upload.user):
                 async with self._turns.held(None):
-                    await self._writer.put(upload.id, digest, stored)
+                    await self._writer.put(upload.id, digest, stored, checksum)
             if await recount == counts:  # otherwise workers settle it, and quarantine one that is outvoted
                 await self._counts.add(upload, CountedChunk(number, digest, *counts))
         finally:
@@ -64,18 +68,19 @@ class Intake:
 
 
 def _examine(upload: Upload, number: int, body: chunks.Bytes, claimed: str | None) -> _Examined:
-    size = chunks.chunk_bytes(upload.samples, upload.markers, number)
-    if claimed:
-        chunk, digest = chunks.expand(body, claimed, size), claimed
-    else:
+    """The checksum is taken before the hash, so it can only be that of sound bytes."""
+    size, checksum = chunks.chunk_bytes(upload.samples, upload.markers, number), checksum_of(body)
+    if not (digest := claimed):
         packed = chunks.unpacked(body, size)
-        chunk = chunks.Chunk(packed if packed and len(packed) == size else body, body)
-        digest = chunks.digest(chunk.packed)
-    if chunk is None or len(chunk.packed) != size:
-        raise BadChunk(f"is not {size:,} bytes{' that match its hash' * bool(claimed)}, nor a frame of those")
-    counts, stored = chunk_counts.count(chunk.packed, upload.markers, digest), chunk.stored
-    if stored is chunk.packed:
-        stored = chunks.compress(stored, upload.markers, chunks.WORTHWHILE_SAVING)
-        if stored is not chunk.packed and not chunks.expand(stored, digest, size):  # it is the only copy
-            raise Unavailable(f"chunk {number:,} has changed while a gateway compressed it; send it again")
-    return _Examined(digest, stored, counts)
+        digest = chunks.digest(packed if packed and len(packed) == size else body)
+    chunk, counts = chunk_counts.examine(body, size, upload.markers, digest)
+    if chunk.packed is body:
+        stored = chunks.compress(body, upload.markers, chunks.WORTHWHILE_SAVING)
+        if stored is not body:
+            checksum = checksum_of(stored)
+            if not chunks.expand(stored, digest, size):  # it is the only copy
+                raise Unavailable(
+                    f"chunk {number:,} has changed while a gateway compressed it; send it again"
+                )
+            return _Examined(digest, stored, checksum, counts)
+    return _Examined(digest, body, checksum, counts)

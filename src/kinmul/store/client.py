@@ -28,7 +28,7 @@ from kinmul.errors import Corrupt, Refused, Unavailable
 from kinmul.net import s3_errors
 from kinmul.net.policy import POLL_S, Attempt, Policy, TryAgain, Unreachable
 from kinmul.store import credentials
-from kinmul.store.connection import connect
+from kinmul.store.connection import KEPT, connect
 from kinmul.store.keys import PROBES, digest_of, holds, places_of
 
 # obstore otherwise starts a thread for every core, in each of the hundreds of workers on a machine.
@@ -47,6 +47,7 @@ SLOWEST_BYTES_S = 62_500
 # noticed. So a request may be retried once it has been silent for this share of its deadline.
 SILENT_SHARE = 1 / 8
 ATTEMPTS_PER_ENDPOINT = 3  # that may be open at once; each may reach another server behind it
+WRITES_AT_ONCE = 16
 DELETE_BATCH = 100
 LAST_TRY_SHARE = 1 / 3  # of the deadline, for an object that could not be read although others can
 # Keys that are looked up to show that every part of the store serves, and the time for all of them. They
@@ -91,6 +92,10 @@ class _Broken(TryAgain):
     """The endpoint tried to send the object and failed: it reported an error, or cut the body short."""
 
 
+class _Exists(TryAgain):
+    """A write that was to create an object has found one there."""
+
+
 class _NotNow(TryAgain):
     """The endpoint declined the request, as when it throttles a prefix. The object may well be sound."""
 
@@ -118,12 +123,14 @@ class Store:
         # A folder stays until its prefix is deleted, and a listing can have 1,000 keys, so it is made once.
         self._listed: deque[str] = deque(maxlen=256)
         self._given_up_until: dict[str, float] = {}
-        self._connect = lru_cache(len(self._endpoints))(partial(connect, config))
+        kept = WRITES_AT_ONCE if for_uploads else KEPT
+        self._connect = lru_cache(len(self._endpoints))(partial(connect, config, kept=kept))
         policy = partial(Policy, "endpoint of the store", min_delay_s=MIN_HEDGE_DELAY_S)
         # A gateway with a copy of its own may be the only one that does not wait for a frozen server.
-        self._reads, self._writes, self._listings = policy(ask_all_first=True), policy(), policy()
+        self._reads, self._listings = policy(ask_all_first=True), policy()
+        self._writes = policy(in_flight=WRITES_AT_ONCE)
 
-    async def put(self, key: str, data: Data, *, check: bool = False) -> None:
+    async def put(self, key: str, data: Data, *, check: bool = False, checksum: str = "") -> None:
         """Returns once the store has confirmed the object. Raises `Refused` if the store is full.
 
         An object that matches the digest in its key is left alone. So work that is repeated sends nothing
@@ -132,15 +139,24 @@ class Store:
         With `check` it also makes sure that the store has bytes with the key's digest, or these very bytes if
         the key has none. It raises `Changed` if `data` has changed since the caller hashed it. Whatever
         will be called stored must be written so.
+
+        `checksum` is for an object that is probably new. It is `checksum_of(data)`, taken before the caller
+        tested the digest. The first attempt then does not look for the object, and nothing is hashed again.
         """
         sent, sending = False, 0
 
         async def write(bucket: S3Store, attempt: Attempt) -> None:
+            if checksum and not sent:
+                with contextlib.suppress(_Exists):
+                    await send(bucket, attempt, "create")
+                    return
+            if mode := await _write_mode(bucket, attempt, key, data, check=check):
+                await send(bucket, attempt, mode)
+            elif self._may_be_seaweed:
+                await _restore_folder(bucket, key)
+
+        async def send(bucket: S3Store, attempt: Attempt, mode: Mode) -> None:
             nonlocal sent, sending
-            if (mode := await _write_mode(bucket, attempt, key, data, check=check)) is None:
-                if self._may_be_seaweed:
-                    await _restore_folder(bucket, key)
-                return
             slow = time.monotonic() - attempt.began > attempt.hedge_delay_s
             while slow and sending:  # this endpoint is slow too, so wait for the attempt that is sending
                 await asyncio.sleep(POLL_S)
@@ -152,7 +168,7 @@ class Store:
                 etag = await _write(bucket, key, data, mode)
             finally:
                 sending -= 1
-            if check and not await _arrived(bucket, attempt, key, data, etag):
+            if check and not await _arrived(bucket, attempt, key, data, etag, checksum):
                 raise TryAgain(f"{key} was damaged on its way")  # the next attempt replaces it
             folder = key.rpartition("/")[0]
             if self._may_be_seaweed and not (key.startswith(PROBES) or folder in self._listed):
@@ -427,7 +443,7 @@ async def _write(bucket: S3Store, key: str, data: Data, mode: Mode) -> str | Non
     try:
         return (await obstore.put_async(bucket, key, data, mode=mode, use_multipart=False))["e_tag"]
     except AlreadyExistsError:
-        raise TryAgain(f"{key} was being written by another") from None  # the next attempt reads it
+        raise _Exists(f"{key} was being written by another") from None  # the next attempt reads it
     except BaseError as error:
         if mode == "overwrite" or "501 Not Implemented" not in str(error):
             raise
@@ -455,18 +471,28 @@ async def _restore_folder(bucket: S3Store, key: str) -> None:
         raise TryAgain(f"the store has not recorded the folder of {key}")
 
 
-async def _arrived(bucket: S3Store, attempt: Attempt, key: str, data: Data, etag: str | None) -> bool:
+async def _arrived(
+    bucket: S3Store, attempt: Attempt, key: str, data: Data, etag: str | None, checksum: str
+) -> bool:
     """Whether the store has `data`. Most answer a write with its MD5, and the folder with its XXH3.
 
-    From the others it is read back.
-    That shows only that the store has what the buffer holds now. So the digest is tested after it.
+    From the others it is read back. That shows only that the store has what the buffer holds now. So the
+    buffer is tested after it, by the checksum that it had when it was sound, or else by its digest.
     """
     kind, _, given = (etag or "").strip('"').rpartition("-")
-    same = given == await asyncio.to_thread(xxh3_128_hexdigest if kind == "xxh3" else _md5, data)
+    if checksum and (kind, given) == ("xxh3", checksum):
+        return True
+    same = given == await asyncio.to_thread(checksum_of if kind == "xxh3" else _md5, data)
     same = same or await _download(bucket, attempt, key) == data
+    if checksum and await asyncio.to_thread(checksum_of, data) == checksum:
+        return same
     if (digest := digest_of(key)) and not await asyncio.to_thread(holds, key, data, digest):
         raise Changed(key)
     return same
+
+
+def checksum_of(data: Data) -> str:
+    return xxh3_128_hexdigest(data)
 
 
 def _md5(data: Data) -> str:

@@ -20,18 +20,24 @@ if TYPE_CHECKING:
 
 T = TypeVar("T")
 
+KEPT = 4
 PROBE_S = 10
 PROBE_URL_LIFE_S = 600  # as much as two clocks may differ
 _EVERY_HOST = "*,0.0.0.0/0,::/0"
 
 
-def connect(config: Config, endpoint: str, keys: credentials.Keys | None = None) -> S3Store:
-    """The bucket at one endpoint, with obstore's own retries and timeout out of the policy's way."""
+def connect(
+    config: Config, endpoint: str, keys: credentials.Keys | None = None, *, kept: int = KEPT
+) -> S3Store:
+    """The bucket at one endpoint, with obstore's own retries and timeout out of the policy's way.
+
+    `kept` connections stay open while they are idle. Each further one costs a TLS handshake at its next use.
+    """
     options: ClientConfig = {
         "allow_http": endpoint.startswith("http:"),
         "timeout": timedelta(hours=1),
         "pool_idle_timeout": timedelta(seconds=30),
-        "pool_max_idle_per_host": "4",
+        "pool_max_idle_per_host": str(kept),
         "default_content_type": "application/octet-stream",
         # obstore obeys HTTP_PROXY and its like unless it is given a proxy, if only one that serves no host.
         "proxy_url": config.external.store_proxy or endpoint,

@@ -8,9 +8,9 @@ from kinmul.config import Config
 from kinmul.data.chunks import Bytes
 from kinmul.net.policy import Attempt, Policy
 from kinmul.store import keys
-from kinmul.store.client import DEADLINE_S, MIN_HEDGE_DELAY_S, SLOWEST_BYTES_S, Store
+from kinmul.store.client import DEADLINE_S, MIN_HEDGE_DELAY_S, SLOWEST_BYTES_S, WRITES_AT_ONCE, Store
 
-AT_ONCE = 16  # as many as one `Store` writes, so that no write looks late for waiting in its queue
+AT_ONCE = WRITES_AT_ONCE  # so that no write looks late for waiting in its queue
 
 
 class ChunkWriter:
@@ -26,12 +26,12 @@ class ChunkWriter:
             in_flight=AT_ONCE,
         )
 
-    async def put(self, cohort_id: str, digest: str, stored: Bytes) -> None:
+    async def put(self, cohort_id: str, digest: str, stored: Bytes, checksum: str = "") -> None:
         """Returns once the store has confirmed sound bytes in one place. Raises as `Store.put` does."""
         places = keys.places_of(keys.cohort_chunk(cohort_id, digest))[: len(self._stores)]
 
         async def write(attempt: Attempt) -> None:
-            await self._stores[attempt.slot].put(attempt.endpoint, stored, check=True)
+            await self._stores[attempt.slot].put(attempt.endpoint, stored, check=True, checksum=checksum)
 
         # Each write gives up by itself before this, and names the cause.
         await self._policy.call(places, write, timeout_s=2 * (DEADLINE_S + len(stored) / SLOWEST_BYTES_S))

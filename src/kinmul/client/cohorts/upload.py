@@ -32,6 +32,7 @@ from kinmul.protocol import label_digests, label_limits, models
 FIRST_STREAMS, STREAMS, FAST_STREAMS = 16, 48, 96
 HELD_BYTES = 128 << 20  # by all streams, which matters where one sample is larger than the usual chunk
 SAVING_ON_SLOW_LINKS = 0.03
+SAMPLED_EVERY = 16  # chunks, to see whether they have become worth compressing
 WORTH_RESUMING = 8  # chunks
 CONFIRMED_BYTES_S = 50e6  # a cautious guess, which only decides when another coordinator is asked as well
 LOOK_AGAIN_S = 10.0
@@ -199,7 +200,7 @@ class Uploader:
 
     def _put(self, sender: Sender, number: int, packed: memoryview) -> None:
         data: chunks.Bytes = packed
-        if sender.is_slow or self._compresses or number % chunks.SAMPLED_EVERY == 0:
+        if sender.is_slow or self._compresses or number % SAMPLED_EVERY == 0:
             least_saving = SAVING_ON_SLOW_LINKS if sender.is_slow else chunks.WORTHWHILE_SAVING
             data = chunks.compress(packed, self._source.markers, least_saving)
             self._compresses = data is not packed

@@ -74,19 +74,16 @@ class Confirmations:
             if not self._fits(size) or (request.content_length or 0) > size:
                 return http.Reply(HTTPStatus.INSUFFICIENT_STORAGE)
 
-            def examine(body: bytes) -> tuple[chunks.Bytes, Counts]:
-                found = chunks.expand(body, chunk.digest, size)
-                if found is None:
-                    raise BadChunk("fails its hash")
-                return found.stored, chunk_counts.count(found.packed, chunk.markers, chunk.digest)
-
             with self._rooms[size > chunks.CHUNK_BYTES].claim(rank=0) as claim:
                 await claim.take(COPIES * size)
                 try:
-                    stored, counts = await asyncio.to_thread(examine, await http.receive(request))
-                except (BadChunk, Corrupt, TimeoutError, ConnectionError):
+                    body = await http.receive(request)
+                    _, counts = await asyncio.to_thread(
+                        chunk_counts.examine, body, size, chunk.markers, chunk.digest
+                    )
+                except (BadChunk, TimeoutError, ConnectionError):
                     return http.Reply(HTTPStatus.BAD_REQUEST)
-                await _keep(self._equipment, chunk, stored)
+                await _keep(self._equipment, chunk, body)
             return http.Reply(HTTPStatus.OK, msgspec.msgpack.encode(counts))
 
         return {("PUT", "/uploads/{cohort}/{samples}/{markers}/{index}/{digest:[0-9a-f]{64}}"): put}
