@@ -36,7 +36,7 @@ async def test_an_uploader_is_told_a_denial_from_a_full_store(answer, reason, wo
     """N371. From the store, through a gateway's route, to the client."""
     with serving(lambda _: answer) as s3:
         writer, signer = ChunkWriter(config_for(s3.url)), Signer(config_for(s3.url), "start")
-        intake = SimpleNamespace(take=lambda upload, _, body, claimed: writer.put(upload.id, claimed, body))
+        intake = SimpleNamespace(take=lambda upload, run: writer.put(upload.id, run[0].claimed, run[0].body))
         (app := web.Application()).add_routes(Receiver(signer, intake, Listener()).routes())
         async with test_utils.TestServer(app) as gateway:
             url = f"http://127.0.0.1:{gateway.port}{signer.sign(chunk_path('c-1', 5, 4, 0), 'ann', 600)}"

@@ -19,6 +19,7 @@ from tests.cluster import local_configuration
 
 PACKED = bytes([0b11_10_01_00, 0b01_01_01_01, 0b10_00_00_10] * 1000)
 UPLOAD, DIGEST = Upload("ann", "c-1", len(PACKED), 4), chunks.digest(PACKED)
+RUN = [uploading.Sent(0, PACKED, DIGEST)]
 CONFIG = local_configuration({})
 GATEWAY = Node(name="here", role="coordinator", host="127.0.0.1", port=1)
 
@@ -52,7 +53,7 @@ async def recorded(stack, *pool, left=()):
         patch.setattr(uploading, "Members", lambda _: members)
         intake = uploading.Intake(CONFIG, GATEWAY, None)
     stack.push_async_callback(intake._keepers._http.close)
-    await intake.take(UPLOAD, 0, PACKED, DIGEST)
+    await intake.take(UPLOAD, RUN)
     return [each for call in ledger.record.call_args_list for each in call.args[1]]
 
 
@@ -74,10 +75,10 @@ async def test_a_users_first_chunk_is_stored_before_those_that_another_has_queue
     intake = uploading.Intake(CONFIG, GATEWAY, None)
     async with asyncio.TaskGroup() as tasks:
         for _ in range(2 * AT_ONCE):
-            tasks.create_task(intake.take(UPLOAD, 0, PACKED, DIGEST))
+            tasks.create_task(intake.take(UPLOAD, RUN))
         while intake._keepers.hand_over.await_count < 2 * AT_ONCE:
             await asyncio.sleep(0.01)
-        tasks.create_task(intake.take(UPLOAD._replace(user="bob", id="c-2"), 0, PACKED, DIGEST))
+        tasks.create_task(intake.take(UPLOAD._replace(user="bob", id="c-2"), RUN))
         first = [await written.get() for _ in range(AT_ONCE + 1)]
         stored.set()
     assert first == ["c-1"] * AT_ONCE + ["c-2"]

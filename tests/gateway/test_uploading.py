@@ -1,5 +1,6 @@
 """Uploads pass through a gateway once, and are confirmed only when the store has them, whatever fails."""
 
+import itertools
 import secrets
 import signal
 import socket
@@ -15,6 +16,7 @@ import kinmul
 from kinmul.client.cohorts import sending
 from kinmul.client.cohorts.sending import Sender
 from kinmul.data import chunks
+from kinmul.data.rows import transposed
 from kinmul.ledger import connect
 from kinmul.protocol.models import DIGEST_HEADER
 from kinmul.store import keys
@@ -22,6 +24,7 @@ from tests import matrices
 from tests.api.caller import Caller, in_store, packed_chunks
 from tests.archive.support import gateways_of
 from tests.cluster import running, signal_all, wait_until
+from tests.genotypes.writers import study, write
 
 CHUNKS, MARKERS = 48, 9
 CAPACITY = 30 << 20
@@ -153,6 +156,48 @@ def test_an_upload_passes_gateways_that_fail_in_its_middle(cluster, client, call
     for node in cluster.config.nodes_of("coordinator"):
         wait_until(lambda node=node: answers(node), "the gateway to be back")
     assert is_sound(cluster, client, cohort, calls)
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+def test_runs_of_chunks_pass_a_gateway_that_fails(cluster, client, monkeypatch, signal_number):
+    calls = matrices.cohort(2 * CHUNKS * chunks.chunk_rows(MARKERS), MARKERS, secrets.randbits(32))
+    struck, put, runs = list(gateways_of(cluster.role("coordinator")[0])), Sender._put, itertools.count(1)
+
+    def striking(self, *run):
+        if run[1:] and next(runs) == 3:
+            signal_all(struck, signal_number)
+        put(self, *run)
+
+    monkeypatch.setattr(Sender, "_put", striking)
+    monkeypatch.setattr("kinmul.client.cohorts.upload.LEAST_IN_RUNS", 1)
+    monkeypatch.setattr(sending, "SLOW_S", 600)
+    try:
+        cohort = client.upload(calls)
+    finally:
+        signal_all(struck, signal.SIGCONT)
+    for node in cluster.config.nodes_of("coordinator"):
+        wait_until(lambda node=node: answers(node), "the gateway to be back")
+    assert next(runs) > 3 and is_sound(cluster, client, cohort, calls)
+    cohort.delete()
+
+
+@pytest.mark.parametrize("beside", [False, True])
+def test_a_file_that_is_refused_after_it_was_sent_leaves_nothing(
+    cluster, client, tmp_path, monkeypatch, beside
+):
+    monkeypatch.setattr(transposed, "HELD_BYTES", 0)
+    data, began, put = study(4200, 300), set(), Sender.put
+    sound = write(data.take(slice(50)), tmp_path / "sound.bed")
+    data.calls[-3:][data.calls[-3:] == 0] = 3
+    path = write(data, tmp_path / "merged.bed")
+    monkeypatch.setattr(Sender, "put", lambda self, *part: (began.add(self._upload.id), put(self, *part)))
+    with pytest.raises(kinmul.Refused, match="in place of 0/0"):
+        if beside:
+            kinmul.multiply(sound, path, client, missing="pairwise")
+        else:
+            client.upload(path, missing="pairwise")
+    assert began and not client.cohorts()
+    wait_until(lambda: not any(stored(cluster, keys.chunks_of(each)) for each in began), "their chunks to go")
 
 
 def answers(node):

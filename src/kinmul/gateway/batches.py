@@ -17,13 +17,13 @@ class Batches(Generic[K, V, R]):
         self._gathering: dict[K, tuple[list[V], asyncio.Task[R]]] = {}
         self._running: dict[K, asyncio.Task[R]] = {}
 
-    async def add(self, key: K, item: V) -> R:
+    async def add(self, key: K, items: list[V]) -> R:
         if key not in self._gathering:
             task = asyncio.create_task(self._send(key))
             task.add_done_callback(lambda done: done.cancelled() or done.exception())  # all may have left
             self._gathering[key] = [], task
-        items, task = self._gathering[key]
-        items.append(item)
+        gathered, task = self._gathering[key]
+        gathered += items
         return await asyncio.shield(task)
 
     async def _send(self, key: K) -> R:

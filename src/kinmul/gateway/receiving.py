@@ -3,7 +3,7 @@
 PUT /uploads/UPLOAD/SAMPLES/MARKERS/CHUNK
     200 once the store has the chunk. 400 if the body is not such a chunk, or lacks the digest in its header;
     403 if it is too large; 404 if the upload has ended; 424 if the store denies it; 507 if there is no room;
-    503 to try again.
+    503 to try again. It may bring further chunks, as `protocol/runs.py` says.
 HEAD of the same
     200 with the proof that this is the gateway which the URL was signed for.
 """
@@ -13,34 +13,46 @@ import contextlib
 from collections import defaultdict
 from collections.abc import AsyncIterator
 from http import HTTPStatus
+from itertools import accumulate, pairwise
+from urllib.parse import parse_qsl
 
 from aiohttp import web
 
 from kinmul.data import chunks
 from kinmul.errors import Corrupt, Refused, Unavailable
-from kinmul.gateway.signing import Signer
-from kinmul.gateway.uploading import Intake
+from kinmul.gateway.signing import Signer, chunk_path
+from kinmul.gateway.uploading import Intake, Sent
 from kinmul.ledger.records.upload_chunks import Upload
 from kinmul.net import http
 from kinmul.net.listener import Listener
 from kinmul.net.proof import PROOF_HEADER
+from kinmul.protocol import runs
 from kinmul.protocol.models import DIGEST_HEADER
 from kinmul.store.client import Denied
 
-# Chunks in memory. Each user has turns of their own, so that no user's stalled uploads hold up another's.
-AT_ONCE_PER_USER = 32
-AT_ONCE, LARGE_AT_ONCE = 128, 2  # of all users. A large chunk is one sample, of up to 128 MiB
+# Requests in memory, of each user and of all. So no user's stalled uploads hold up another's.
+AT_ONCE_PER_USER, AT_ONCE = 32, 128
+RUNS_PER_USER, RUNS_AT_ONCE = 8, 16
+LARGE_PER_USER, LARGE_AT_ONCE = 1, 2  # a large chunk is one sample, of up to 128 MiB
 PROMPT_S = 0.25
 STALLED_S = 60.0  # an uploader who sends nothing for so long loses the connection
 _STATUS = {"bad-input": 400, "unauthorized": 403, "not-found": 404, "no-room": 507}
+_WRONG_URL = "this URL is wrong or expired, or its gateway has restarted"
+
+
+class _Lane:
+    """Bounds the requests of one size."""
+
+    def __init__(self, per_user: int, of_all: int) -> None:
+        self.turns: dict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(per_user))
+        self.places = asyncio.Semaphore(of_all)
 
 
 class Receiver:
     def __init__(self, signer: Signer, intake: Intake, listener: Listener) -> None:
         self._signer, self._intake, self._listener = signer, intake, listener
-        self._turns: dict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(AT_ONCE_PER_USER))
-        self._large_turns: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
-        self._places, self._large_places = asyncio.Semaphore(AT_ONCE), asyncio.Semaphore(LARGE_AT_ONCE)
+        self._usual, self._runs = _Lane(AT_ONCE_PER_USER, AT_ONCE), _Lane(RUNS_PER_USER, RUNS_AT_ONCE)
+        self._large = _Lane(LARGE_PER_USER, LARGE_AT_ONCE)
 
     def routes(self) -> list[web.RouteDef]:
         path = "/uploads/{upload}/{samples}/{markers}/{chunk}"
@@ -49,7 +61,7 @@ class Receiver:
     async def _serve(self, request: web.Request) -> web.Response:
         try:
             if (user := self._signer.user_of(request.path, request.query)) is None:
-                raise Refused("unauthorized", "this URL is wrong or expired, or its gateway has restarted")
+                raise Refused("unauthorized", _WRONG_URL)
             with self._listener.serving(request.get_extra_info("peername"), user):
                 if request.method == "HEAD":
                     proof = self._signer.proof(request.query["signature"])
@@ -64,20 +76,29 @@ class Receiver:
             return web.Response(status=HTTPStatus.SERVICE_UNAVAILABLE, text=str(error))
 
     async def _take(self, request: web.Request, user: str) -> None:
-        path = request.match_info
-        upload, number = (
-            Upload(user, path["upload"], int(path["samples"]), int(path["markers"])),
-            int(path["chunk"]),
-        )
-        size = chunks.chunk_bytes(upload.samples, upload.markers, number)
-        if not 0 < (request.content_length or 0) <= size:
-            raise Refused(
-                "unauthorized", f"this URL takes a body that states its length, of at most {size:,} bytes"
-            )
-        is_large = size > chunks.CHUNK_BYTES
-        turns, places = (self._large_turns, self._large_places) if is_large else (self._turns, self._places)
-        async with turns[user], _received(request, places) as body:
-            await self._intake.take(upload, number, body, request.headers.get(DIGEST_HEADER))
+        path, further = request.match_info, runs.read(request.headers.get(runs.HEADER, ""))
+        upload = Upload(user, path["upload"], int(path["samples"]), int(path["markers"]))
+        for each in further:
+            signed = chunk_path(upload.id, upload.samples, upload.markers, each.chunk)
+            if self._signer.user_of(signed, dict(parse_qsl(each.query))) != user:
+                raise Refused("unauthorized", _WRONG_URL)
+        numbers = [int(path["chunk"]), *(each.chunk for each in further)]
+        sent = [(request.content_length or 0) - sum(each.size for each in further)]
+        sent += [each.size for each in further]
+        sizes = [chunks.chunk_bytes(upload.samples, upload.markers, number) for number in numbers]
+        for size, given in zip(sizes, sent, strict=True):
+            if not 0 < given <= size:
+                raise Refused(
+                    "unauthorized", f"this URL takes a body that states its length, of at most {size:,} bytes"
+                )
+        if further and (len(sizes) > runs.MOST_CHUNKS or sum(sizes) > runs.MOST_BYTES):
+            most = f"{runs.MOST_CHUNKS} chunks and {runs.MOST_BYTES:,} bytes"
+            raise Refused("unauthorized", f"a request takes at most {most}")
+        lane = self._runs if further else self._large if sizes[0] > chunks.CHUNK_BYTES else self._usual
+        claimed = [request.headers.get(DIGEST_HEADER), *(each.digest for each in further)]
+        async with lane.turns[user], _received(request, lane.places) as body:
+            parts = (memoryview(body)[start:end] for start, end in pairwise(accumulate(sent, initial=0)))
+            await self._intake.take(upload, list(map(Sent, numbers, parts, claimed)))
 
 
 @contextlib.asynccontextmanager

@@ -5,6 +5,7 @@ before the write, since a chunk that replaces another takes more room, and after
 """
 
 import asyncio
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from kinmul.config import Config, Node
@@ -22,7 +23,14 @@ from kinmul.store.client import checksum_of
 from kinmul.store.input_chunks import AT_ONCE, ChunkWriter
 
 
+class Sent(NamedTuple):
+    chunk: int
+    body: chunks.Bytes
+    claimed: str | None  # its digest, if the uploader has given one
+
+
 class _Examined(NamedTuple):
+    chunk: int
     digest: str
     stored: chunks.Bytes
     checksum: str  # of the stored bytes
@@ -36,24 +44,30 @@ class Intake:
         self._reservations, self._counts = Batches(self._reserve), Batches(self._ledger.record)
         self._turns = FairSlots(AT_ONCE + RESERVED)  # so that a small upload passes another user's large one
 
-    async def take(self, upload: Upload, number: int, body: chunks.Bytes, claimed: str | None) -> None:
-        """Returns once the store has the chunk. `claimed` is its digest, if the uploader has given one."""
-        try:
-            digest, stored, checksum, counts = await asyncio.to_thread(
-                _examine, upload, number, body, claimed
-            )
-        except BadChunk as error:
-            raise Refused("bad-input", f"chunk {number:,} {error}") from None
-        if not await self._reservations.add(upload, (number, digest)):
+    async def take(self, upload: Upload, run: Sequence[Sent]) -> None:
+        """Returns once the store has all these chunks."""
+        examined = await asyncio.to_thread(_examine_all, upload, run)
+        if not await self._reservations.add(upload, [(each.chunk, each.digest) for each in examined]):
             raise Refused("not-found", f"upload {upload.id} is complete or deleted, and takes no more chunks")
+        storing = [asyncio.create_task(self._store(upload, each)) for each in examined]
+        try:
+            counted = [each for each in await asyncio.gather(*storing) if each]
+        finally:
+            for task in storing:
+                task.cancel()
+        if counted:
+            await self._counts.add(upload, counted)
+
+    async def _store(self, upload: Upload, examined: _Examined) -> CountedChunk | None:
+        """Returns its counts if a worker gives the same. Otherwise the completion has workers settle them."""
+        number, digest, stored, checksum, counts = examined
         chunk = Confirm(upload.id, upload.samples, upload.markers, number, digest)
         recount = asyncio.create_task(self._keepers.hand_over(chunk, stored))
         try:
             with on_behalf_of(upload.user):
                 async with self._turns.held(None):
                     await self._writer.put(upload.id, digest, stored, checksum)
-            if await recount == counts:  # otherwise workers settle it, and quarantine one that is outvoted
-                await self._counts.add(upload, CountedChunk(number, digest, *counts))
+            return CountedChunk(number, digest, *counts) if await recount == counts else None
         finally:
             recount.cancel()
 
@@ -67,20 +81,31 @@ class Intake:
         return True
 
 
-def _examine(upload: Upload, number: int, body: chunks.Bytes, claimed: str | None) -> _Examined:
-    """The checksum is taken before the hash, so it can only be that of sound bytes."""
-    size, checksum = chunks.chunk_bytes(upload.samples, upload.markers, number), checksum_of(body)
-    if not (digest := claimed):
+def _examine_all(upload: Upload, run: Sequence[Sent]) -> list[_Examined]:
+    """Once a chunk has turned out not to be worth compressing, the rest of its run are not tried."""
+    examined, compresses = list[_Examined](), True
+    for sent in run:
+        size = chunks.chunk_bytes(upload.samples, upload.markers, sent.chunk)
+        try:
+            examined.append(_examine(sent, size, upload.markers, compresses))
+        except BadChunk as error:
+            raise Refused("bad-input", f"chunk {sent.chunk:,} {error}") from None
+        compresses = len(examined[-1].stored) < size
+    return examined
+
+
+def _examine(sent: Sent, size: int, markers: int, compresses: bool) -> _Examined:
+    """A checksum is taken before the hash, so it can only be that of sound bytes."""
+    number, body, digest = sent
+    stored, checksum = body, checksum_of(body)
+    if not digest:
         packed = chunks.unpacked(body, size)
         digest = chunks.digest(packed if packed and len(packed) == size else body)
-    chunk, counts = chunk_counts.examine(body, size, upload.markers, digest)
-    if chunk.packed is body:
-        stored = chunks.compress(body, upload.markers, chunks.WORTHWHILE_SAVING)
-        if stored is not body:
-            checksum = checksum_of(stored)
-            if not chunks.expand(stored, digest, size):  # it is the only copy
-                raise Unavailable(
-                    f"chunk {number:,} has changed while a gateway compressed it; send it again"
-                )
-            return _Examined(digest, stored, checksum, counts)
-    return _Examined(digest, body, checksum, counts)
+    chunk, counts = chunk_counts.examine(body, size, markers, digest)
+    if compresses and chunk.packed is body:
+        stored = chunks.compress(body, markers, chunks.WORTHWHILE_SAVING)
+    if stored is not body:
+        checksum = checksum_of(stored)
+        if not chunks.expand(stored, digest, size):  # it is the only copy
+            raise Unavailable(f"chunk {number:,} has changed while a gateway compressed it; send it again")
+    return _Examined(number, digest, stored, checksum, counts)

@@ -120,6 +120,7 @@ class Store:
         self._endpoints = list(endpoints or config.store_urls)
         self._is_folder = not (config.external.store_urls or config.runs_ceph)
         self._may_be_seaweed = bool(config.external.store_urls)
+        self._obeys_conditions = not config.external.store_urls  # another might replace a sound object
         # A folder stays until its prefix is deleted, and a listing can have 1,000 keys, so it is made once.
         self._listed: deque[str] = deque(maxlen=256)
         self._given_up_until: dict[str, float] = {}
@@ -141,12 +142,12 @@ class Store:
         will be called stored must be written so.
 
         `checksum` is for an object that is probably new. It is `checksum_of(data)`, taken before the caller
-        tested the digest. The first attempt then does not look for the object, and nothing is hashed again.
+        tested the digest. Then nothing is hashed again, and a bundled store is not asked for it first.
         """
         sent, sending = False, 0
 
         async def write(bucket: S3Store, attempt: Attempt) -> None:
-            if checksum and not sent:
+            if checksum and not sent and self._obeys_conditions:
                 with contextlib.suppress(_Exists):
                     await send(bucket, attempt, "create")
                     return

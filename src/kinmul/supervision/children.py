@@ -24,7 +24,7 @@ _STOP_SIGNALS = (signal.SIGTERM, signal.SIGINT)
 # The environment of a child that moves bytes. Otherwise the memory of each piece goes back to the system, and
 # is faulted in again for the next.
 KEEP_FREED_MEMORY = {
-    "MALLOC_MMAP_THRESHOLD_": str(8 << 20),
+    "MALLOC_MMAP_THRESHOLD_": str(16 << 20),
     "MALLOC_TRIM_THRESHOLD_": str(64 << 20),
     "MALLOC_ARENA_MAX": "1",
 }

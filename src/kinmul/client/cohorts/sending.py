@@ -1,11 +1,13 @@
 """Sends an upload's chunks to the gateways, by signed URLs and past those that are down or late."""
 
+import itertools
 import math
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, NamedTuple
+from urllib.parse import urlsplit
 
 import httpx
 
@@ -14,7 +16,7 @@ from kinmul.data import chunks
 from kinmul.errors import Refused, Unavailable
 from kinmul.net.policy import Attempt, TryAgain, Unreachable
 from kinmul.net.proof import GatewayGuard
-from kinmul.protocol import models
+from kinmul.protocol import models, runs
 
 BATCH = 128  # chunks signed at once
 # Bytes after each of which a transfer reports progress and asks if it is still wanted, until the link has
@@ -28,12 +30,23 @@ class _Stale(Unreachable):
     """The URL has expired, its gateway has restarted, or the upload has ended. A coordinator knows which."""
 
 
+class _RunRefused(Exception):
+    """Sent singly, its chunks pass an earlier gateway or a proxy's limit, or show which one is bad."""
+
+
+class Part(NamedTuple):
+    chunk: int
+    data: chunks.Bytes  # which may be compressed
+    digest: str
+
+
 class Sender:
     def __init__(self, service: ServiceConnection, upload: models.Upload) -> None:
         self._service, self._upload = service, upload
         self.is_slow = False  # whether little got through while the latest chunk was under way
+        self.takes_runs = True
         self._is_closed, self._part = False, PART
-        self._signing = threading.Lock()
+        self._signing, self._runs = threading.Lock(), itertools.count()
         self._signed: dict[int, list[list[str]]] = {}  # by batch
         self._unsigned_because: Unavailable | None = None  # the latest failure to sign
 
@@ -43,6 +56,21 @@ class Sender:
 
     def put(self, chunk: int, data: chunks.Bytes, digest: str) -> None:
         """Returns once the store has the chunk. `data` may be compressed."""
+        self._put(Part(chunk, data, digest))
+
+    def put_run(self, run: Sequence[Part]) -> None:
+        """As `put`, for chunks of one `BATCH`, in one request if that is possible."""
+        if run[1:] and self.takes_runs:
+            try:
+                return self._put(*run)
+            except _RunRefused:
+                self.takes_runs = False
+        for part in run:
+            self.put(*part)
+        return None
+
+    def _put(self, first: Part, *further: Part) -> None:
+        chunk, data, digest = first
         connections, began, failing_since = self._service.connections, time.monotonic(), math.inf
         # On a slow link or a busy store, every chunk takes long.
         timeout_s = self._service.timeout_s + 4 * connections.uploads.hedge_delay_s
@@ -52,8 +80,9 @@ class Sender:
             nonlocal failing_since, damaged
             if self._is_closed:
                 raise InterruptedError
-            urls = self._urls(chunk)
-            url = next((each for each in urls if address(each) == attempt.endpoint), urls[0])
+            batch = self._batch_of(chunk)
+            at = next((at for at, each in enumerate(batch[0]) if address(each) == attempt.endpoint), 0)
+            url, *more_urls = (batch[part.chunk % BATCH][at] for part in (first, *further))
             try:
                 status, text = _exchange(
                     connections.sending,
@@ -64,7 +93,10 @@ class Sender:
                     timeout_s,
                     self._part,
                     lambda: self._is_closed,
+                    list(zip(more_urls, further, strict=True)),
                 )
+                if further and httpx.codes.is_client_error(status):
+                    raise _RunRefused
                 if status in (httpx.codes.FORBIDDEN, httpx.codes.NOT_FOUND):
                     raise _Stale(text or "it does not take this URL")
                 if status == httpx.codes.INSUFFICIENT_STORAGE:
@@ -77,7 +109,7 @@ class Sender:
                     raise TryAgain(f"HTTP {status}: {text}")
             except TryAgain as error:
                 if isinstance(error, _Stale):
-                    self._forget(chunk, urls)
+                    self._forget(chunk, batch)
                 # Sending the body again counts as progress, so the policy's own timeout would never end this.
                 failing_since = min(failing_since, attempt.began)
                 if time.monotonic() > failing_since + timeout_s:
@@ -86,28 +118,29 @@ class Sender:
                     ) from None
                 raise
 
-        gateways = [*map(address, signed := self._urls(chunk))]
-        first = chunk % len(gateways)
+        gateways = [*map(address, signed := self._batch_of(chunk)[chunk % BATCH])]
+        turn = (next(self._runs) if further else chunk) % len(gateways)
         # Each is listed twice, since a second attempt may reach another of its processes.
         connections.uploads.call_blocking(
-            2 * (gateways[first:] + gateways[:first]),
+            2 * (gateways[turn:] + gateways[:turn]),
             send,
             timeout_s=timeout_s,
             frozen_at=connections.watching_gateways(signed),
         )
-        connections.uploaded_bytes += len(data)
+        connections.uploaded_bytes += sum(len(part.data) for part in (first, *further))
         seconds = time.monotonic() - began
         self.is_slow = seconds > max(SLOW_S, (connections.uploaded_bytes - sent_before) / SLOW_BYTES_S)
         self._part = PART if self.is_slow else chunks.CHUNK_BYTES
 
-    def _urls(self, chunk: int) -> list[str]:
+    def _batch_of(self, chunk: int) -> list[list[str]]:
+        """For each chunk of its batch, a URL at each gateway."""
         batch, earlier = chunk // BATCH, self._unsigned_because
         if not (signed := self._signed.get(batch)):
             with self._signing:
                 if (failure := self._unsigned_because) and failure is not earlier:
                     raise Unavailable(str(failure))  # or each thread in turn would wait a whole timeout
                 signed = self._signed.get(batch) or self._sign(batch)
-        return signed[chunk % BATCH]
+        return signed
 
     def _sign(self, batch: int) -> list[list[str]]:
         numbers = range(batch * BATCH, min((batch + 1) * BATCH, self._upload.chunks))
@@ -120,9 +153,9 @@ class Sender:
         self._signed.pop(batch - 2, None)
         return urls
 
-    def _forget(self, chunk: int, stale: list[str]) -> None:
+    def _forget(self, chunk: int, stale: list[list[str]]) -> None:
         """Has the chunk's batch signed anew, unless another thread has seen to that."""
-        if (signed := self._signed.get(chunk // BATCH)) and signed[chunk % BATCH] is stale:
+        if self._signed.get(chunk // BATCH) is stale:
             self._signed.pop(chunk // BATCH, None)
 
 
@@ -145,16 +178,26 @@ def _exchange(
     timeout_s: float,
     part: int,
     is_closed: Callable[[], bool],
+    further: Sequence[tuple[str, Part]],
 ) -> tuple[int, str]:
+    """`further` are the other chunks of a run, each with its URL."""
+    bodies = [data, *(each.data for _, each in further)]
+
     def parts() -> Iterator[Any]:
-        for at in range(0, len(data), part):
-            if attempt.abandoned or is_closed():
-                raise Unreachable("it is no longer wanted")
-            yield memoryview(data)[at : at + part]
-            attempt.progress()
+        for body in bodies:
+            for at in range(0, len(body), part):
+                if attempt.abandoned or is_closed():
+                    raise Unreachable("it is no longer wanted")
+                yield memoryview(body)[at : at + part]
+                attempt.progress()
 
     url, _, proof = url.partition("#")
-    headers = {"Content-Length": str(len(data)), models.DIGEST_HEADER: digest}
+    headers = {"Content-Length": str(sum(map(len, bodies))), models.DIGEST_HEADER: digest}
+    if further:
+        headers[runs.HEADER] = runs.write(
+            runs.Further(each.chunk, len(each.data), each.digest, urlsplit(own).query)
+            for own, each in further
+        )
     guard = {"trace": GatewayGuard(proof, timeout_s)} if url.startswith("http:") else {}
     extensions = {"timeout": httpx.Timeout(timeout_s).as_dict(), **guard}
     request = httpx.Request("PUT", url, content=_Repeatable(parts), headers=headers, extensions=extensions)

@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import Any
 
 from kinmul.builds import this_build
-from kinmul.client.cohorts.sending import Sender
+from kinmul.client.cohorts.sending import BATCH, Part, Sender
 from kinmul.client.transport import ids
 from kinmul.client.transport.service import FAULTY_COORDINATOR, ServiceConnection, validated
 from kinmul.client.transport.transfer import Progress
@@ -25,12 +25,13 @@ from kinmul.data.cohorts.source import Source
 from kinmul.data.history import CLIENT
 from kinmul.data.labels import Marker
 from kinmul.errors import Corrupt, KinmulError, Refused, Unavailable
-from kinmul.protocol import label_digests, label_limits, models
+from kinmul.protocol import label_digests, label_limits, models, runs
 
 # A stream idles for a round trip and the store's own delay after each chunk. If that is 0.3 s, 350 MB/s need
 # 75 of them. On a slow link or store, so many would only lengthen the queue.
 FIRST_STREAMS, STREAMS, FAST_STREAMS = 16, 48, 96
 HELD_BYTES = 128 << 20  # by all streams, which matters where one sample is larger than the usual chunk
+LEAST_IN_RUNS = 1 << 16  # bytes of a chunk. A cohort of smaller ones is soon sent anyway
 SAVING_ON_SLOW_LINKS = 0.03
 SAMPLED_EVERY = 16  # chunks, to see whether they have become worth compressing
 WORTH_RESUMING = 8  # chunks
@@ -178,12 +179,15 @@ class Uploader:
             _Arrivals(self._service, upload.id, upload.earlier.id if upload.earlier else None)
         ) as arrivals:
 
-            def send(number: int) -> None:
-                self.digests[number] = digest = chunks.digest(packed := self._packed(number))
-                if number not in staged and digest not in stored:
-                    self._put(sender, number, packed)
-                elif number not in staged and upload.chunks > 1:
-                    arrivals.add(number, digest)
+            def send(*numbers: int) -> None:
+                run = []
+                for number in numbers:
+                    self.digests[number] = digest = chunks.digest(packed := self._packed(number))
+                    if number not in staged and digest not in stored:
+                        run.append(self._part(sender, number, packed))
+                    elif number not in staged and upload.chunks > 1:
+                        arrivals.add(number, digest)
+                sender.put_run(run)
 
             with closing(sender):
                 self._for_each(sender, send, range(upload.chunks), progress)
@@ -191,59 +195,72 @@ class Uploader:
     def _send_again(self, upload: models.Upload, numbers: Sequence[int]) -> None:
         sender = Sender(self._service, upload)
 
-        def send(number: int) -> None:
-            self.digests[number] = chunks.digest(packed := self._packed(number))
-            self._put(sender, number, packed)
+        def send(*numbers: int) -> None:
+            for number in numbers:
+                self.digests[number] = chunks.digest(packed := self._packed(number))
+                sender.put(*self._part(sender, number, packed))
 
         with closing(sender):
             self._for_each(sender, send, numbers)
 
-    def _put(self, sender: Sender, number: int, packed: memoryview) -> None:
+    def _part(self, sender: Sender, number: int, packed: memoryview) -> Part:
         data: chunks.Bytes = packed
         if sender.is_slow or self._compresses or number % SAMPLED_EVERY == 0:
             least_saving = SAVING_ON_SLOW_LINKS if sender.is_slow else chunks.WORTHWHILE_SAVING
             data = chunks.compress(packed, self._source.markers, least_saving)
             self._compresses = data is not packed
-        sender.put(number, data, self.digests[number])
+        return Part(number, data, self.digests[number])
+
+    def _runs(self, sender: Sender, numbers: Sequence[int], size: int) -> Iterator[Sequence[int]]:
+        """Cuts the numbers into requests. Chunks go singly until the link has shown that it is fast."""
+        longest = min(runs.MOST_CHUNKS, runs.MOST_BYTES // size) if size >= LEAST_IN_RUNS else 1
+        at = 0
+        while at < len(numbers):
+            is_fast = longest > 1 and at >= 2 * FIRST_STREAMS and sender.takes_runs and not sender.is_slow
+            run = numbers[at : at + (min(longest, BATCH - numbers[at] % BATCH) if is_fast else 1)]
+            at += len(run)
+            yield run
 
     def _for_each(
         self,
         sender: Sender,
-        send: Callable[[int], None],
+        send: Callable[..., None],
         numbers: Sequence[int],
         progress: Progress | None = None,
     ) -> None:
         """A late chunk holds up only its own stream. Streams are added as chunks arrive, so that little goes
-        over a slow link uncompressed.
+        over a slow link uncompressed. A run takes a stream for each of its chunks.
         """
         size = chunks.chunk_bytes(self._source.samples, self._source.markers, 0)
         most = max(2, min(FAST_STREAMS, HELD_BYTES // size))
         pool, window = ThreadPoolExecutor(most, "kinmul-chunk"), threading.Semaphore(min(most, FIRST_STREAMS))
-        sending: deque[Future[None]] = deque()
+        sending: deque[tuple[Future[None], int]] = deque()
         done, streams, counting = 0, min(most, FIRST_STREAMS), threading.Lock()
 
-        def release(_: object) -> None:
+        def release(count: int, _: object) -> None:
             nonlocal streams
             with counting:
                 wanted = min(most, STREAMS if sender.is_slow else FAST_STREAMS)
-                streams += (change := (streams < wanted) - (streams > wanted))
-            if change >= 0:
-                window.release(1 + change)
+                streams += (change := max(-count, min(count, wanted - streams)))
+            if count + change:
+                window.release(count + change)
 
         def report(wait: bool) -> None:
             nonlocal done
-            while sending and (wait or sending[0].done()):
-                sending.popleft().result()
-                done += 1
+            while sending and (wait or sending[0][0].done()):
+                future, count = sending.popleft()
+                future.result()
+                done += count
                 if progress:
                     progress(done, len(numbers))
 
         try:
-            for number in numbers:
-                window.acquire()
+            for run in self._runs(sender, numbers, size):
+                for _ in run:
+                    window.acquire()
                 report(wait=False)
-                sending.append(pool.submit(send, number))
-                sending[-1].add_done_callback(release)
+                sending.append((future := pool.submit(send, *run), len(run)))
+                future.add_done_callback(partial(release, len(run)))
             report(wait=True)
         finally:
             pool.shutdown(wait=False, cancel_futures=True)

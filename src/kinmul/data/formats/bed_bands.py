@@ -118,14 +118,16 @@ class Bands:
     def _take(self, top: int, wanted: slice) -> Future[Packed]:
         """Returns the band that begins at sample `top`, and notes that these of its rows were asked for.
 
-        The streams of an upload come in any order. So a band is kept until its last row is taken, and only
-        its first reader starts the next band: a late one might start a band that is over and done with.
+        The streams of an upload come in any order. So a band is kept until its last row is taken. The next is
+        started once, when an eighth of this one is taken: by then the band before has given up its memory.
         """
         with self._lock:
             band = self._begin(top)
-            if not band.is_taken.any() and top + self._height < self.samples:
-                self._begin(top + self._height)
+            before = np.count_nonzero(band.is_taken)
             band.is_taken[wanted] = True
+            is_due = before <= self._height // 8 < np.count_nonzero(band.is_taken)
+            if is_due and top + self._height < self.samples:
+                self._begin(top + self._height)
             if band.is_taken.all():
                 del self._bands[top]
             while len(self._bands) > self._most_bands:
