@@ -1,6 +1,7 @@
 """An upload goes through a large file's calls once, and refuses all that a pass beforehand would have."""
 
 from dataclasses import replace
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -82,3 +83,18 @@ def test_merged_samples_at_the_end_are_refused_however_much_was_read(tmp_path, s
 def test_otherwise_they_are_refused_at_once(tmp_path, first_merged, reading):
     with pytest.raises(Refused, match="in place of 0/0"):
         read_source(write(merged_from(first_merged), tmp_path / "a.bed"), reading)
+
+
+@pytest.mark.parametrize("cached", [True, False])
+@pytest.mark.parametrize("removed", [[0], [9000], range(1, 9001, 7), range(2, 4400), range(4100, 8500)])
+def test_samples_are_left_out_on_the_way(tmp_path, monkeypatch, cached, removed):
+    monkeypatch.setattr(bed_bands, "chunk_rows", lambda markers: 64)
+    monkeypatch.setattr(bed_bands, "BAND_BYTES", 100_000)
+    monkeypatch.setattr(bed_bands, "are_cached", lambda _: cached)
+    monkeypatch.delattr(bed_bands.Bands, "copied" if cached else "packed")
+    monkeypatch.setattr(bed_bands, "Bands", made := Mock(wraps=bed_bands.Bands))
+    reading = Reading(missing="pairwise", remove=[DATA.samples[row] for row in removed]).for_upload()
+    source = read_source(write(DATA, tmp_path / "a.bed"), reading)
+    assert made.called
+    assert np.array_equal(codes(source), np.delete(DATA.calls, removed, axis=0))
+    assert source.labels.samples == np.delete(DATA.samples, removed).tolist()

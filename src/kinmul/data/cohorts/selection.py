@@ -72,21 +72,18 @@ def read_panels(paths: Sequence[Path], name: str, reading: Reading) -> Chosen:
         if not reading.allow_duplicate_ids:
             duplicates.refuse_duplicate_ids(name, labels)
         is_counted = reading.only_counted and all(can_be_reread(path, reading) for path in paths)
-        is_whole = len(rows) == everybody
-        in_bands = (
-            is_whole and not is_counted and bed_bands.suits(paths, everybody, read_once=reading.read_once)
+        in_bands = not is_counted and bed_bands.suits(
+            paths, everybody, len(rows), read_once=reading.read_once
         )
-        unread = in_bands and bed_bands.are_cached(
-            paths
-        )  # or else one pass in order is the quickest way there
+        unread = in_bands and bed_bands.are_cached(paths)  # or else a pass in order brings them there
         calls: Transposed | bed_bands.Bands | FileView
         with closing(selection.slabs(paths, first, survey, unread=unread)) as slabs:
             if is_counted:
                 calls = FileView(FileCounts(paths, slabs, everybody, kept := _numbers(rows)), kept)
             elif in_bands:
-                calls = bed_bands.rows_of(paths, slabs, everybody)
+                calls = bed_bands.rows_of(paths, slabs, _numbers(rows))
             else:
-                chosen = None if is_whole else _numbers(rows)
+                chosen = None if len(rows) == everybody else _numbers(rows)
                 calls = Transposed((slab.calls for slab in slabs), everybody, chosen)
     selection.refuse_unknown(name)
     if paths[1:] and not reading.allow_duplicate_markers:

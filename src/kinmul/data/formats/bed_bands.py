@@ -28,9 +28,7 @@ from kinmul.data.threads import in_order, reserve, threads_for
 
 BAND_BYTES, LARGEST_BAND_BYTES = 64 << 20, 512 << 20
 MOST_BANDS = 128  # of files beyond 8 GiB, whose scratch file would be far harder to spare than that memory
-# With less, the system calls cost more than a scratch file does. A reader that goes through the rows only
-# once can do with a quarter, since it would also have to wait for that file.
-LEAST_READ_BYTES = 512
+LEAST_READ_BYTES = 512  # with less, the system calls cost more than a scratch file does
 _GOOD_READ_BYTES = 1024  # which take as long to transpose as their system call does
 SLOWEST_READ_S = 20e-6  # a read from the system's cache takes 1 µs, and one from a disk at least 50
 _PROBES = 256  # reads that are timed
@@ -39,15 +37,20 @@ _THREADS = 8  # which read 1 GB/s. More only compete for the file and the interp
 _STEP = 2048  # markers that one thread reads and turns at a time
 
 
-def suits(paths: Sequence[Path], samples: int, *, read_once: bool) -> bool:
-    """Whether these are .bed files that would need a scratch file, and of few enough markers."""
+def suits(paths: Sequence[Path], samples: int, kept: int, *, read_once: bool) -> bool:
+    """Whether these are .bed files that would need a scratch file, and of few enough markers.
+
+    One reading of the rows can bear more waste than many, since it would also have to wait for that file.
+    """
     if not (library.usable() and all(path.suffix == ".bed" for path in paths)):
         return False
     size = sum(path.stat().st_size for path in paths)
-    least_read = LEAST_READ_BYTES // 4 if read_once else LEAST_READ_BYTES
     markers = size // row_bytes(samples)
-    band = _band_bytes(size, markers) if read_once else _band_bytes(size)
-    return size > transposed.HELD_BYTES and band >= least_read * markers
+    if size * kept <= transposed.HELD_BYTES * samples:
+        return False
+    if read_once:
+        return 2 * kept >= samples and 4 * _band_bytes(size, markers) >= LEAST_READ_BYTES * markers
+    return kept == samples and _band_bytes(size) >= LEAST_READ_BYTES * markers
 
 
 def _band_bytes(size: int, markers: int = 0) -> int:
@@ -68,13 +71,13 @@ def are_cached(paths: Sequence[Path]) -> bool:
     return all(is_quick(path) or is_quick(path) for path in paths)  # this thread may have waited for a core
 
 
-def rows_of(paths: Sequence[Path], slabs: Iterable[Slab], samples: int) -> "Bands | Transposed":
+def rows_of(paths: Sequence[Path], slabs: Iterable[Slab], kept: NDArray[np.int64]) -> "Bands | Transposed":
     """Goes through the slabs. If they have calls, that brings the files into the system's cache."""
     versions = Versions(path.absolute() for path in paths)
     found = [(slab.place, slab.calls.size > 0) for slab in slabs if slab.place and slab.markers]
     if not found:
-        return Transposed([], samples)
-    bands, were_read = Bands([place for place, _ in found], samples, versions), found[0][1]
+        return Transposed([], len(kept))
+    bands, were_read = Bands([place for place, _ in found], kept, versions), found[0][1]
     return bands.copied() if were_read and not are_cached(paths) else bands
 
 
@@ -88,15 +91,16 @@ class _Band:
 
 class Bands:
     def __init__(
-        self, places: list[tuple[RowReader, NDArray[np.int64]]], samples: int, versions: Versions
+        self, places: list[tuple[RowReader, NDArray[np.int64]]], kept: NDArray[np.int64], versions: Versions
     ) -> None:
-        """`places` say in which file each marker is, and at which byte."""
+        """`places` say in which file each marker is, and at which byte. `kept` are the samples to read."""
         self._readers = [each for reader, offsets in places for each in [reader] * len(offsets)]
         self._offsets = np.concatenate([offsets for _, offsets in places])
-        self.samples, self.markers, self._versions = samples, len(self._readers), versions
+        self.samples, self.markers = len(kept), len(self._readers)
+        self._kept, self._versions = kept, versions
         step = max(4, chunk_rows(self.markers))
         width = row_bytes(self.markers)
-        self._height = step * max(1, _band_bytes(samples * width, self.markers) // (step * width))
+        self._height = step * max(1, _band_bytes(self.samples * width, self.markers) // (step * width))
         self._bands: dict[int, _Band] = {}  # by their first samples, in the order in which they were begun
         # The rows under way can begin inside one band and end inside another, and one more is read ahead.
         # Only a reader that skips rows reaches this limit.
@@ -105,8 +109,9 @@ class Bands:
         self._lock = threading.Lock()
 
     def copied(self) -> Transposed:
-        groups = self._groups(slab_markers(row_bytes(self.samples)))
-        return Transposed((self._read(markers, 0, self.samples) for markers in groups), self.samples)
+        listed = int(self._kept[-1]) + 1
+        slabs = (self._read(markers, 0, listed) for markers in self._groups(slab_markers(row_bytes(listed))))
+        return Transposed(slabs, listed, None if listed == self.samples else self._kept)
 
     def packed(self, lo: int, hi: int) -> Packed:
         parts = [np.empty((0, row_bytes(self.markers)), np.uint8)]
@@ -143,13 +148,22 @@ class Bands:
         return self._bands[top]
 
     def _load(self, top: int) -> Packed:
-        band = self._memory()[: self.samples - top]
+        band, kept = self._memory()[: self.samples - top], self._kept[top : top + self._height]
+        first = int(kept[0]) // 4 * 4
+        listed = int(kept[-1]) + 1 - first  # with the samples that are left out between these
 
         def fill(markers: range) -> None:
-            out = band[:, markers.start // 4 : row_bytes(markers.stop)]
-            transpose(self._read(markers, top, len(band)), len(band), out)
+            calls, out = (
+                self._read(markers, first, listed),
+                band[:, markers.start // 4 : row_bytes(markers.stop)],
+            )
+            if listed == len(band):
+                transpose(calls, listed, out)
+            else:
+                out[:] = transpose(calls, listed)[kept - first]
 
-        list(in_order(fill, self._groups(_STEP), min(_THREADS, threads_for(_STEP * row_bytes(len(band))))))
+        step = 4 * max(1, _STEP // 4 // (listed // len(band)))
+        list(in_order(fill, self._groups(step), min(_THREADS, threads_for(step * row_bytes(listed)))))
         self._versions.refuse_change()
         return band
 
