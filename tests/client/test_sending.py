@@ -1,11 +1,14 @@
 """The client's side of a chunk's way to a gateway, against a stand-in for the gateway."""
 
+import gc
 import threading
 import time
+import weakref
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 from unittest.mock import Mock
 
+import numpy as np
 import pytest
 
 from kinmul.client.cohorts import upload
@@ -62,6 +65,20 @@ def test_sending_again_and_again_does_not_put_off_the_timeout():
         pytest.raises(Unavailable, match="is silent"),
     ):
         sender_to(gateway, timeout_s=1).put(0, b"chunk", "digest")
+
+
+def test_a_chunk_that_was_sent_is_freed_without_the_garbage_collector():
+    """N2120. The command collects seldom, so it kept gigabytes of them."""
+    data = np.zeros(100, np.uint8)
+    held = weakref.ref(data)
+    gc.disable()
+    try:
+        with serving(answering(200)) as gateway:
+            sender_to(gateway).put(0, data.data, "digest")
+        del data
+        wait_until(lambda: held() is None, "the chunk to be freed", 10)
+    finally:
+        gc.enable()
 
 
 def test_closing_ends_a_chunk_that_is_under_way():

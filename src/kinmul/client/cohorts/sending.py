@@ -201,6 +201,9 @@ def _exchange(
     guard = {"trace": GatewayGuard(proof, timeout_s)} if url.startswith("http:") else {}
     extensions = {"timeout": httpx.Timeout(timeout_s).as_dict(), **guard}
     request = httpx.Request("PUT", url, content=_Repeatable(parts), headers=headers, extensions=extensions)
-    with translating(url):
-        reply = http.send(request)
+    try:
+        with translating(url):
+            reply = http.send(request)
+    finally:
+        bodies.clear()  # httpx keeps the request in a cycle, so each chunk would otherwise need fresh memory
     return reply.status_code, reply.text[:400]
