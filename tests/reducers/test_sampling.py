@@ -77,7 +77,7 @@ def test_a_draw_has_its_chances_and_changes_with_either_seed_and_either_cohort()
 @pytest.mark.parametrize("path", chosen.usable(), ids=lambda each: each.name())
 @pytest.mark.parametrize("reducer", REDUCERS[::2])
 @pytest.mark.parametrize(
-    ("markers", "span", "rate"), [(1, 4, 0.001), (40_003, 40_004, 0.3), (40_003, 17_000, 1)]
+    ("markers", "span", "rate"), [(1, 4, 0.001), (70_003, 70_004, 0.3), (40_003, 17_000, 1)]
 )
 def test_product_margins_and_rule_are_as_defined(monkeypatch, path, reducer, markers, span, rate):
     monkeypatch.setattr(kernel, "reorder", path.reorder)

@@ -41,7 +41,7 @@ WEIGHTS = (1, 2, 4)
 MOST_MARKERS = 1 << 23  # so that P stays within ±2²⁷
 SEED_BYTES = 32
 LN2 = Fraction(693148, 10**6)  # rounded up
-_PIECE = 1 << 14  # markers that are gathered at a time, so that the kernel's copy stays in the L2 cache
+_PIECE = 257 * 256  # markers at a time, so that their copies stay small. It is the length of a plan's span
 
 
 class Criterion(NamedTuple):
