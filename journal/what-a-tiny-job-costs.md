@@ -95,3 +95,7 @@ The largest single costs are writing to sockets (7%) and, in a worker, waking a 
 A second process for the owners would nearly double the rate, since the API and the runner each have half. But it doubles the sessions on every worker, and a second coordinator does the same today.
 
 `tests/ledger/test_tiny_jobs.py` holds one job's calls, statements, commits and syncs, and that it is neither parsed nor planned. `tests/client/test_tiny_jobs.py` holds its requests.
+
+**The switch has since been deleted.** It was off by default, it broke the promise that spares pass a stalled worker, and it had a path of its own from the planner to the client,
+which got the URLs of such a job's only tile with its report. [experiments/one_task](../experiments/one_task/README.md) keeps it as a patch. A configuration that sets it still opens,
+and the scheduler still runs a stored plan of one task.

@@ -174,10 +174,6 @@ class PolicySettings(Section, frozen=True, kw_only=True):
     # since jobs end later: 1.62 s against 1.38 for 15,000 samples, and more for large tables. Turn it on if
     # workers often lose their disks or all stop together. See journal/archiving-behind-the-job.md.
     wait_for_archive: bool = False
-    # While jobs come by the dozen a second, a tiny one is a single task, and a coordinator serves over twice
-    # as many. It is off since such a job has no code and no spare, so a stalled worker costs it a timeout.
-    # Turn it on if scripts submit thousands of tiny jobs. See journal/what-a-tiny-job-costs.md.
-    one_task_in_a_crowd: bool = False
     # While more is unarchived, jobs wait to start.
     archive_backlog_bytes: Annotated[int, Range(1, _MOST_BYTES, "follows worker.tile_bytes")] = 0
     # Tiles on their way at once: to the store, and to all readers.
@@ -312,12 +308,19 @@ def _require_fitting_endpoints(external: External) -> None:
 
 def load(path: Path) -> Config:
     try:
-        config = parse(_refuse_outdated(path, tomllib.loads(path.read_text())))
+        config = parse(_without_retired(_refuse_outdated(path, tomllib.loads(path.read_text()))))
     except (tomllib.TOMLDecodeError, BadSetting) as error:
         raise KinmulError(f"{path}: {error}; docs/settings.md lists the settings") from None
     if config.runs_ceph and config.secrets.admin_token and not config.secrets.ceph_key:
         raise _outdated(path, "fe26d86")  # its store nodes are a SeaweedFS cluster
     return config
+
+
+def _without_retired(tables: dict[str, Any]) -> dict[str, Any]:
+    """A file of an earlier version may have a setting that no longer exists, and no job depends on it."""
+    if isinstance(policy := tables.get("policy"), dict):
+        policy.pop("one_task_in_a_crowd", None)
+    return tables
 
 
 def _refuse_outdated(path: Path, tables: dict[str, Any]) -> dict[str, Any]:

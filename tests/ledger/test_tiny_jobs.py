@@ -2,11 +2,10 @@
 
 import zlib
 from collections import Counter
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import httpx
 import pytest
-from msgspec.structs import replace
 
 from kinmul.coordinator import admission, plans
 from kinmul.coordinator.api import app
@@ -49,13 +48,10 @@ async def test_one_of_a_crowd_stays_within_its_budgets(desk: Desk, spent: Counte
     cohort = await desk.cohort("cy")
     desk.server.sql(f"UPDATE cohorts SET sample_labels = '\\x{zlib.compress(b'{}').hex()}'")
     runner = Mock(endings=Endings(), census=lambda: POOL, bearable_losses=2, lacks_second_machine=False)
+    runner.sampler.improve = AsyncMock(side_effect=lambda _screen, _request, planned, *_: planned)
     witness = Witness(ledger.marks, Mock(), memory.Memory(ledger.marks, tmp_path))
-    gateways = Mock(urls=lambda *_: [["signed"]])
-    config = replace(desk.server.config, policy=replace(desk.server.config.policy, one_task_in_a_crowd=True))
-    service = Service(config, "one", ledger, Mock(), runner, Mock(), witness, gateways, Mock())
+    service = Service(desk.server.config, "one", ledger, Mock(), runner, Mock(), witness, Mock(), Mock())
     service.migrated.set()
-    service.plans._accepted_at.extend([float("inf")] * plans.CROWD)
-    service.plans.accepted = lambda: None
     transport, headers = httpx.ASGITransport(app.create(service)), {"Authorization": "Bearer token"}
     async with httpx.AsyncClient(transport=transport, base_url="http://one/v1", headers=headers) as api:
         for _ in range(3):  # the first ones prepare the statements
@@ -63,8 +59,9 @@ async def test_one_of_a_crowd_stays_within_its_budgets(desk: Desk, spent: Counte
             [first] = desk.server.sql("SELECT txid_current()")
             job = (await api.post("/jobs", json={"a": cohort.id, "reuse": False})).json()
             [claim] = await desk.claim()
-            await ledger.ownership.commit(job["id"], claim.epoch, [verified(0)], JobProgress(), finished=True)
+            tiles = list(map(verified, claim.plan.tiles))
+            await ledger.ownership.commit(job["id"], claim.epoch, tiles, JobProgress(), finished=True)
             outcome = (await api.get(f"/jobs/{job['id']}", params={"result": True})).json()
             spent["commits"] = desk.server.sql("SELECT txid_current()")[0] - first - 1
-    assert outcome["listing"]["bundles"][0]["urls"] == ["signed"]
+    assert outcome["manifest"]["job"] == job["id"]
     assert spent - Counter(calls=13, statements=25, commits=6, syncs=1) == Counter()

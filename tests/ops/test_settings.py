@@ -85,3 +85,9 @@ def test_the_service_works_with_every_period_and_count_at_one_end_of_its_range(e
             cohort.delete()
         [log] = cluster.dir.glob("*/logs/coordinator.jsonl")
         assert "out of range" not in log.read_text()
+
+
+def test_a_stored_configuration_with_a_retired_setting_still_opens(tmp_path):
+    policy = {"one_task_in_a_crowd": True, "running_jobs_per_user": 5}
+    (tmp_path / "c").write_text(tomli_w.dumps(msgspec.to_builtins(fresh([])) | {"policy": policy}))
+    assert load(tmp_path / "c").policy.running_jobs_per_user == 5

@@ -82,9 +82,8 @@ async def refusal(resolved, request, workers):
     async def aside(work, *given):
         return work(*given)
 
-    config = SimpleNamespace(policy=SimpleNamespace(one_task_in_a_crowd=False))
     runner = SimpleNamespace(sampler=SamplerWithoutPilot(SimpleNamespace(sessions={}), None))
-    service = SimpleNamespace(config=config, plans=RecentPlans(), aside=aside, runner=runner)
+    service = SimpleNamespace(plans=RecentPlans(), aside=aside, runner=runner)
     try:
         (plan, cost), _ = await admission._plan_what_is_new(service, resolved, request, Census(workers))
     except Refused as error:

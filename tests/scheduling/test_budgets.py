@@ -1,7 +1,5 @@
 """The owner's work follows the workers, and not the table."""
 
-import math
-
 import pytest
 from msgspec.structs import replace
 
@@ -42,23 +40,6 @@ def test_the_batches_of_a_sparse_answer_shrink_if_it_turns_out_full():
     world.run()
     oversized = [at for at, each in enumerate(world.committed) if each.size > 4 << 20]
     assert oversized and max(oversized) < len(plan.tiles) / 20
-
-
-def test_in_a_crowd_a_tiny_job_is_one_product_and_one_check_and_still_passes_a_stalled_worker():
-    request = Request(a=cohort(128, 1000), b=cohort(100, 1000, name="b"), crowded=True)
-    world = Timed(plan := planner.plan(request, pool(6)), pool(6))
-    assert world.run() < math.inf and (world.job.state.next_id(), world.segments) == (2, 1)
-    world = Timed(plan, pool(6))
-    world.groups[0][0].stalled_at = 0
-    assert world.run() < math.inf
-
-
-@pytest.mark.parametrize(
-    "other", [{"crowded": False}, {"split_both": True}, {"p": 2}, {"a": cohort(2000, 1000)}], ids=str
-)
-def test_any_other_job_keeps_its_code(other):
-    request = Request(a=cohort(128, 1000), b=cohort(100, 1000, name="b"), crowded=True)
-    assert planner.plan(replace(request, **other), pool(6)).needed > 1
 
 
 def test_all_pairs_of_two_million_start_without_a_list_of_their_stripes():

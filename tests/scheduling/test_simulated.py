@@ -79,9 +79,12 @@ def test_every_promise_holds_for_the_textbook_code_on_three_hundred_workers():
 
 
 def test_every_promise_holds_for_a_job_of_one_task():
+    """Earlier versions could store such a plan, and its job may still be queued or need a repair."""
+
     def one_task(draw):
-        request = Request(a=cohort(100, 1000), b=cohort(60, 1000, name="b"), crowded=True)
-        return planner.plan(request, pool(draw.randint(2, 8)))
+        request = Request(a=cohort(100, 1000), b=cohort(60, 1000, name="b"))
+        coded = planner.plan(request, pool(draw.randint(2, 8)))
+        return replace(coded, p=1, q=1, workers=1, groups=1, block_shape=(104, 64), stripe_bands=(1, 1))
 
     assert one_task(random.Random(0)).slots == 1
     for seed in range(400):

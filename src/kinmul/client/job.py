@@ -209,7 +209,6 @@ class Job(Generic[ResultT]):
                 f"{manifest.reducer!r} with {manifest.minimum}; submit it again, and tell the operator"
             )
         result = _READERS[manifest.reducer](self._service, manifest)
-        result._listing, result._listed_at = outcome.listing, time.monotonic()
         result._was_submitted_here = asked is not None
         if asked and isinstance(result, Components):
             result._require_as_asked(asked)

@@ -239,7 +239,6 @@ async def _admit(service: Service, resolved: ResolvedSubmission) -> JobRecord:
     )
     job = await jobs.accept(resolved.job_request, work)
     service.runner.wake()
-    service.plans.accepted()
     log.info("accepted: p=%d q=%d on %d workers", plan.p, plan.q, plan.workers, extra={"job": job.id})
     return job
 
@@ -365,8 +364,6 @@ async def _plan_what_is_new(
 
 
 async def _planned(service: Service, request: Request, pool: Census) -> tuple[Plan, Forecast]:
-    if service.config.policy.one_task_in_a_crowd:
-        request = service.plans.as_of_now(request)
     if not (found := service.plans.get(request, pool)):
         service.plans.keep(request, pool, found := await service.aside(_plan, request, pool))
     return found

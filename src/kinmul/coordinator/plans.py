@@ -1,16 +1,11 @@
 """Planning for a coordinator that gets many small jobs."""
 
 import asyncio
-import time
-from collections import deque
-
-from msgspec.structs import replace
 
 from kinmul.planning.census import Census
 from kinmul.planning.costs import Forecast, tile_count
 from kinmul.planning.plan import Plan, Request
 
-CROWD = 16  # jobs a second. It is a rate, and not the number that run, so that it holds once they are quick
 KEPT_S = 2.0
 FEW_TILES = 1000  # the plan of a larger job takes memory, and little of its time
 
@@ -20,14 +15,6 @@ Planned = tuple[Plan, Forecast]
 class RecentPlans:
     def __init__(self) -> None:
         self._kept: dict[tuple[object, ...], Planned] = {}
-        self._accepted_at: deque[float] = deque(maxlen=CROWD)
-
-    def accepted(self) -> None:
-        self._accepted_at.append(time.monotonic())
-
-    def as_of_now(self, request: Request) -> Request:
-        is_crowded = len(self._accepted_at) == CROWD and time.monotonic() - self._accepted_at[0] < 1
-        return replace(request, crowded=is_crowded)
 
     def get(self, request: Request, pool: Census) -> Planned | None:
         """What was just made for the same request on such a pool."""

@@ -118,7 +118,6 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
     split_both: bool = False
     basis: Basis | None = None
     prime_bits: int | None = None
-    crowded: bool = False  # jobs come so fast that each one's messages hold up the others
 
 
 class Earlier(msgspec.Struct, frozen=True, kw_only=True):

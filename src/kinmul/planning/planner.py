@@ -20,8 +20,8 @@ from kinmul.errors import Refused
 from kinmul.planning import costs, lookups, search
 from kinmul.planning.census import Census
 from kinmul.planning.costs import Capacity
-from kinmul.planning.layout import SIDES, has_room, layouts, most_tiles
-from kinmul.planning.plan import SAMPLED, SCREEN, TABLE_ROWS, CohortFacts, Plan, Product, Request, is_lookup
+from kinmul.planning.layout import SIDES, layouts, most_tiles
+from kinmul.planning.plan import SAMPLED, SCREEN, CohortFacts, Plan, Product, Request, is_lookup
 from kinmul.planning.pool import WorkerView
 
 MAX_WORKERS = 4096
@@ -48,8 +48,6 @@ def plan_for(request: Request, pool: Census) -> Plan:
     """The best plan for this pool. Raises `Refused` if no part of the pool could run the job."""
     _check_request(request)
     pool.require(request.workers or _fewest_workers(request))
-    if request.crowded and (whole := _as_one_task(request, pool.capacity)):
-        return whole
     try:
         of_all = _best(request, capacity := _usable(request, pool), _codes(request, capacity.workers))
         return _without_the_cramped(request, pool, of_all, capacity) or of_all
@@ -59,22 +57,6 @@ def plan_for(request: Request, pool: Census) -> Plan:
         if request.rounding and request.rounding.screen:  # which needs more memory
             return plan_for(replace(request, rounding=replace(request.rounding, screen=None)), pool)
         raise
-
-
-def _as_one_task(request: Request, capacity: Capacity) -> Plan | None:
-    """One tile for one worker, if that is less work than a task's own messages. Another machine checks it.
-
-    A code would make it a dozen tasks. If its worker is late, it is repeated within tens of milliseconds.
-    """
-    named = request.p, request.q, request.workers, request.basis, request.prime_bits, request.split_both
-    if any(named) or request.scheme != "polynomial":
-        return None
-    height, width = (-(-cohort.samples // 8) * 8 for cohort in (request.a, request.b))
-    whole = replace(next(_codes(request, 2)), p=1, q=1, workers=1, block_shape=(height, width))
-    brief = (
-        max(height, width) <= TABLE_ROWS and costs.timing_for(whole, capacity).product_s < 2 * costs.TASK_S
-    )
-    return whole if brief and has_room(whole, capacity.least_memory_bytes) else None
 
 
 def _without_the_cramped(request: Request, pool: Census, of_all: Plan, capacity: Capacity) -> Plan | None:

@@ -1,6 +1,6 @@
 """The answer to a wait for a job, with which a small result can be read without asking again."""
 
-from kinmul.protocol import bundles, models
+from kinmul.protocol import models
 
 MOST_EARLY_TILES = 1 << 16  # of a table that can be fetched while its job runs
 
@@ -13,10 +13,9 @@ class Committed(models.ResponseBody):
 
 
 class Outcome(models.JobInfo):
-    """A job's report. The next three fields come only with `result=true`, once the job is done."""
+    """A job's report. The next two fields come only with `result=true`, once the job is done."""
 
     manifest: models.Manifest | None = None  # compact and without its tiles, if its cohorts are small
-    listing: bundles.Listing | None = None  # of its only tile, if it is the caller's own and was one task
     readable: bool = False  # although it is being repaired, since a read waits for those segments by itself
     committed: Committed | None = None  # only with `committed_from`, while the job runs
 

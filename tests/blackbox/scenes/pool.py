@@ -29,7 +29,7 @@ def headless(faults, how=None):
 
 
 def crowd(faults, drill=None):
-    """Tiny jobs come so fast that each is one task, and one machine spoils its work."""
+    """Tiny jobs come by the dozen a second, and one machine spoils its work."""
     drill = drill or faults.random.choice(["miscompute", "misread", "misstore", "misreduce", "misdecode"])
     owed, jobs = faults.caller("crowd"), []
     cohorts = [owed.upload(owed.recipe(owed.random.randint(10, 130), 1001)) for _ in range(6)]
@@ -48,8 +48,7 @@ def crowd(faults, drill=None):
         faults.drilled(drill) as node,
     ):
         time.sleep(18)
-    alone = sum(faults.world.jobs[job]["plan"]["workers"] == 1 for job in jobs)
-    return f"{drill} on {node.name}: {alone} of {len(jobs)} had one task"
+    return f"{drill} on {node.name}, beside {len(jobs)} jobs"
 
 
 def lost_rack(faults):

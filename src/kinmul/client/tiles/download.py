@@ -33,15 +33,8 @@ class Download:
         self._is_long = False  # if so, it tells its name and keeps to its share of the store
         self._transfer, self._renew_at = Transfer(service, f"/jobs/{self._job}/urls"), math.inf
 
-    def tiles(
-        self, numbers: Sequence[int], only: bundles.Listing | None = None
-    ) -> Iterator[tuple[int, bytes]]:
-        """Each of these that is not empty, with its stored bytes, in this order.
-
-        `only` is a listing of a table's only tile.
-        """
-        if only and only.parts and list(numbers) == [0] and self._is_sound(only, bundles.Asked(chunks=[0])):
-            return self._tiles_of(only.bundles)
+    def tiles(self, numbers: Sequence[int]) -> Iterator[tuple[int, bytes]]:
+        """Each of these that is not empty, with its stored bytes, in this order."""
         step = self._listed_at_once(manifests.tile_count(self._outline), bundles.MOST_TILES)
         self._is_long = len(numbers) > transfer.STREAMS
         batches = (list(numbers[start : start + step]) for start in range(0, len(numbers), step))

@@ -14,7 +14,7 @@ class HeldTiles:
         """`tiles` has all that are not empty, by their numbers. With None, any read raises `NotHeld`."""
         self._tiles = tiles
 
-    def tiles(self, numbers: Sequence[int], _listing: object = None) -> Iterator[tuple[int, bytes]]:
+    def tiles(self, numbers: Sequence[int]) -> Iterator[tuple[int, bytes]]:
         held = self._all()
         return ((number, held[number]) for number in numbers if number in held)
 

@@ -3,7 +3,6 @@
 import base64
 import contextlib
 import math
-import time
 import warnings
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
@@ -28,13 +27,12 @@ from kinmul.data.id_blocks import BlockedIds, IdList, take
 from kinmul.data.labels import SourceLabels, Step, refuse_control_characters
 from kinmul.data.threads import in_order, threads_for
 from kinmul.errors import KinmulError
-from kinmul.protocol import bundles, models
+from kinmul.protocol import models
 from kinmul.protocol.ids import Side
 from kinmul.protocol.segments import EMPTY_TILE
 
 R = TypeVar("R")
 
-AT_ONCE_S = 0.1  # any later read asks a coordinator again whether the user may still read
 BUNDLE_S = 4  # that a healthy service may take over a bundle of tiles
 MOST_THREADS = 16
 THREADED_TILE_BYTES = 256 << 10  # a smaller tile is used in less time than it takes to wake a thread
@@ -158,8 +156,6 @@ class StoredResult(Described):
         """`manifest` is that of `fetch_outline`."""
         super().__init__(manifest)
         self._service, self._small_answer = service, list[bytes]()
-        self._listing: bundles.Listing | None = None  # of its only tile, if it came with the job's report
-        self._listed_at = 0.0
         if manifest.ids_omitted or manifest.in_blocks:
             _LACKING_IDS.add(self)
 
@@ -296,11 +292,7 @@ class StoredResult(Described):
         self, numbers: Sequence[int], download: Download | None = None
     ) -> Iterator[tuple[int, bytes]]:
         asked = iter(numbers)
-        listing, self._listing = (
-            self._listing if time.monotonic() < self._listed_at + AT_ONCE_S else None,
-            None,
-        )
-        for number, data in (download or self._download()).tiles(numbers, listing):
+        for number, data in (download or self._download()).tiles(numbers):
             yield from ((empty, EMPTY_TILE) for empty in iter(asked.__next__, number))
             yield number, data
         yield from ((empty, EMPTY_TILE) for empty in asked)

@@ -130,7 +130,7 @@ async def get_job(
     service, whose = service_of(request), whose_jobs(request, everyone)
     job, more = await _awaited(service, whose, job_id, min(wait, models.MAX_WAIT_S), archived), b""
     if result and whose and job.state == "done" and not job.repairing:
-        more = await first_reading(service, whose, job, request.url.hostname)
+        more = await first_reading(service, whose, job)
     elif result and job.repairing and await service.ledger.tables.is_readable(job.table_id):
         more = b'"readable":true,'
     elif committed_from is not None and whose and job.state == "running":

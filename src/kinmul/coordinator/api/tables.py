@@ -131,7 +131,7 @@ async def report_corrupt(
     return await examine(service, placed[asked.chunk], asked.chunk)
 
 
-async def first_reading(service: Service, user: str, job: JobRecord, host: str | None) -> bytes:
+async def first_reading(service: Service, user: str, job: JobRecord) -> bytes:
     """The fields that an `Outcome` adds to a done job's report, as JSON, each with a comma after it."""
     if job.plan.a.samples + job.plan.b.samples > FEW_SAMPLES:
         return b""
@@ -139,12 +139,7 @@ async def first_reading(service: Service, user: str, job: JobRecord, host: str |
     if not (table and table.row_labels and manifests.has_few_ids(table)):
         return b""
     side = await labelled_side(service, table)
-    fields = b'"manifest":%s,"chunks":{}},' % manifests.head(job.id, table, compact=True, labelled_side=side)
-    if not (job.plan.workers == job.tiles_total == 1 and job.user == user):  # as the jobs of a crowd are
-        return fields
-    placed = await service.ledger.tables.locate(user, job.id, [0])
-    listing = bundling.of_tiles([*placed.items()], lambda path: service.gateways.urls([path], user, host)[0])
-    return b'%s"listing":%s,' % (fields, listing.model_dump_json().encode())
+    return b'"manifest":%s,"chunks":{}},' % manifests.head(job.id, table, compact=True, labelled_side=side)
 
 
 async def committed_so_far(service: Service, job: JobRecord, fewest: int) -> bytes:
