@@ -60,6 +60,8 @@ def _self_issued(secret: str, host: str) -> Tls:
 def _mutual(side: ssl._SSLMethod, tls: Tls) -> ssl.SSLContext:
     context = ssl.SSLContext(side)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
+    # The curve of the certificates. A machine that prefers P-384 spends three times as much on a handshake.
+    context.set_ecdh_curve("prime256v1")
     context.check_hostname = False
     context.verify_mode = ssl.CERT_REQUIRED
     context.load_verify_locations(cadata=tls.authority)
