@@ -1,9 +1,6 @@
 """When a worker's chunks go from its memory to its disk."""
 
-import asyncio
-
 from kinmul.data.chunks import digest
-from kinmul.worker.inputs import chunk_memory
 from kinmul.worker.inputs.cache import DiskCache
 from kinmul.worker.inputs.chunk_memory import ChunkMemory
 
@@ -22,8 +19,7 @@ def places(memory, disk):
     return ["disk" * disk.has(name) + "memory" * bool(memory.get(name)) for name in CHUNKS]
 
 
-async def test_a_busy_worker_writes_only_the_chunks_that_leave_its_memory(tmp_path, monkeypatch):
-    monkeypatch.setattr(chunk_memory, "PAUSE_S", 1e9)
+async def test_a_worker_writes_only_the_chunks_that_leave_its_memory(tmp_path):
     memory, disk = await filled(tmp_path, own_bytes=1000, borrowed_bytes=2000)
     assert places(memory, disk) == ["disk", "memory", "memory", "memory"]
     async with memory.making_room(5000):
@@ -33,22 +29,12 @@ async def test_a_busy_worker_writes_only_the_chunks_that_leave_its_memory(tmp_pa
     assert [bool(memory.get(name)) for name in CHUNKS] == [False, True, True, True]
 
 
-async def test_the_rest_are_written_in_a_pause(tmp_path, monkeypatch):
-    monkeypatch.setattr(chunk_memory, "PAUSE_S", 0.01)
-    _, disk = await filled(tmp_path, own_bytes=4000)
-    async with asyncio.timeout(60):
-        while not all(map(disk.has, CHUNKS)):
-            await asyncio.sleep(0.01)
-
-
-async def test_workers_that_share_a_disk_write_at_once(tmp_path, monkeypatch):
-    monkeypatch.setattr(chunk_memory, "PAUSE_S", 1e9)
+async def test_workers_that_share_a_disk_write_at_once(tmp_path):
     memory, disk = await filled(tmp_path / "own", 4000, neighbours=lambda: [tmp_path / "other"])
     assert places(memory, disk) == 4 * ["diskmemory"]
 
 
-async def test_an_expired_chunk_is_never_written(tmp_path, monkeypatch):
-    monkeypatch.setattr(chunk_memory, "PAUSE_S", 1e9)
+async def test_an_expired_chunk_is_never_written(tmp_path):
     memory, disk = await filled(tmp_path, own_bytes=4000)
     memory.expire(-1)
     async with memory.making_room(0):

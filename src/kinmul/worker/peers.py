@@ -258,7 +258,8 @@ def routes(
         return http.Reply(HTTPStatus.ACCEPTED) if data is None else http.Reply(HTTPStatus.OK, data)
 
     async def post_chunk(request: web.Request) -> http.Reply:
-        await get_chunk(request)
+        if not has(request.match_info["digest"]):
+            await get_chunk(request)
         return http.Reply(HTTPStatus.ACCEPTED)
 
     async def get_kept(request: web.Request) -> http.Reply:

@@ -110,8 +110,15 @@ class DiskCache:
     def shrink(self, size: int) -> bool:
         return self._files.shrink(size)
 
-    def has(self, digest: str) -> bool:
-        return bool(self._files.get(digest)) or any(self._link(each, digest) for each in self.neighbours)
+    def holds(self, name: str) -> bool:
+        """Whether the file is here already. Unlike `has`, this makes no system call."""
+        return bool(self._files.get(name))
+
+    def has(self, *names: str) -> bool:
+        """Whether one of these files is here, or could be taken over from a neighbour just now."""
+        return any(map(self.holds, names)) or any(
+            self._link(neighbour, name) for neighbour in self.neighbours for name in names
+        )
 
     def read(self, digest: str) -> Bytes | None:
         """The packed bytes, from whichever form is here."""

@@ -10,11 +10,13 @@ from bisect import bisect_left
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
+from typing import NamedTuple
 
 import numpy as np
 from xxhash import xxh3_64_intdigest
 
 from kinmul.arithmetic.kernel import Packed, Rows
+from kinmul.check.sums import count_codes
 from kinmul.data import chunks
 from kinmul.data.chunks import Bytes, Chunk
 from kinmul.errors import Corrupt, KinmulError, Unavailable
@@ -26,7 +28,7 @@ from kinmul.store.client import Store
 from kinmul.worker.drills import Drill
 from kinmul.worker.inputs import spans as marker_spans
 from kinmul.worker.inputs.cache import DiskCache, Recent, stored_name
-from kinmul.worker.inputs.chunk_memory import ChunkMemory, Remembered
+from kinmul.worker.inputs.chunk_memory import ChunkMemory
 from kinmul.worker.inputs.fetching import Fetcher
 from kinmul.worker.inputs.neighbours import Neighbours
 from kinmul.worker.inputs.views import Recipe
@@ -35,6 +37,7 @@ from kinmul.worker.resources.turns import Demand, Effort, Gate, Threads
 
 GIVE_WAY_S = 5.0  # for so long at most, a task puts off its fetching for more urgent jobs
 TRANSFERS = 6  # at once: enough to fill the link while one of them waits for a frozen peer
+VERIFIED_BYTES = 400  # of memory, for one chunk's `Verified`
 OFFER_PAUSES_S = (0, 1, 2, 4, 8, 16, 32)  # a home that misses all offers fetches the chunk when it is asked
 
 RowReader = Callable[[Iterable[range]], Rows]  # as `Input.rows`, of chunks that have been loaded
@@ -80,6 +83,13 @@ class Input:
         return parts
 
 
+class Verified(NamedTuple):
+    """What was found in bytes that had a chunk's digest."""
+
+    checksum: int  # several times cheaper to take again than the digest
+    uncalled: int  # missing calls, and the codes that fill up its rows
+
+
 class Inputs:
     def __init__(
         self,
@@ -96,6 +106,7 @@ class Inputs:
         self._demand = demand or Demand(1)
         self._disk = disk
         self.memory = ChunkMemory(disk, memory_bytes, borrowed_bytes)
+        self._verified: Recent[str, Verified] = Recent(memory_bytes // 256)
         self._checksums: Recent[tuple[str, int], marker_spans.Checksums] = Recent(memory_bytes // 8)
         self._indexes: Recent[str, list[str]] = Recent(memory_bytes // 32)  # as they are when parsed
         self._bands: Recent[tuple[object, ...], marker_spans.Band] = Recent(memory_bytes // 16)
@@ -138,7 +149,7 @@ class Inputs:
         async def bring(index: int) -> None:
             cohort, digest = source.cohort.stored_under(index), source.digests[index]
             patient = True
-            while not (digest in self._arriving or self.has(digest)):
+            while not (digest in self._arriving or self._holds(digest)):
                 await self._demand.give_way(effort.rank, latest - time.monotonic())
                 async with self._transfers.turn(effort.rank, size=1 / 2):  # so an urgent job need not wait
                     if digest in self._arriving or self.has(digest):
@@ -148,10 +159,12 @@ class Inputs:
                         time.monotonic() >= latest or not self._demand.holds_back(effort.rank)
                     ):
                         with self._neighbours.fetching(digest):
-                            await self._get(cohort, digest, source.routes)
+                            await self._for_use(cohort, digest, source.routes)
                         break
                 if notice:
                     patient = await self._neighbours.wait_for(notice)
+                    if self.has(digest):
+                        break
             if digest in self._arriving:  # for another task, so waiting for it takes no turn
                 await self._get(cohort, digest, source.routes)
 
@@ -164,7 +177,7 @@ class Inputs:
 
     async def load(self, source: Input, indices: Sequence[int], effort: Effort) -> dict[int, Packed]:
         digests = [source.digests[index] for index in indices]
-        found = [self._recall(digest) for digest in digests]
+        found = [self.memory.get(digest) for digest in digests]
         if any(data is None for data in found):
             found = await self._threads.run(effort, lambda: [self._read(digest) for digest in digests])
         return {
@@ -234,12 +247,13 @@ class Inputs:
         cohort = source.cohort
         for index, packed in loaded.items():
             digest, data = source.digests[index], packed.ravel().data
-            known = self.memory.get(digest)
-            if not (known and xxh3_64_intdigest(data) == known.checksum):
-                if chunks.digest(data) != digest:
+            known, checksum = self._verified.get(digest), xxh3_64_intdigest(data)
+            if not (known and known.checksum == checksum):
+                known = Verified(checksum, int(count_codes(packed.reshape(1, -1))[0, 3]))
+                if chunks.digest(data) != digest:  # last, so that it also vouches for those two figures
                     self.memory.discard(digest)
                     raise Unavailable(f"a chunk of cohort {cohort.id} has rotted in a worker's memory")
-                known = Remembered.of(data)
+                self._verified.put(digest, known, VERIFIED_BYTES)
             if not cohort.missing and known.uncalled > len(packed) * (-cohort.markers % 4):
                 raise KinmulError(
                     f"cohort {cohort.id} has missing calls that went uncounted; upload it again"
@@ -249,7 +263,7 @@ class Inputs:
         """Nobody tells a worker that a cohort was deleted, so it keeps none that is not in use."""
         self.memory.expire(age_s)
         self._disk.expire(age_s)
-        for kept in self._checksums, self._bands, self._indexes:
+        for kept in self._verified, self._checksums, self._bands, self._indexes:
             kept.expire(age_s)
 
     async def keep(self, digest: str, packed: Bytes) -> None:
@@ -268,9 +282,12 @@ class Inputs:
         It tries several times, since a home may be stalled, or so new that this worker has not heard of it.
         """
         told: set[Address] = set()
+        pool, homes = None, Route()
         for pause_s in OFFER_PAUSES_S:
             await asyncio.sleep(pause_s)
-            homes = self.homes.of(digest, self.homes.count(chunk_count))
+            if pool is not self.homes:
+                pool = self.homes
+                homes = pool.of(digest, pool.count(chunk_count))
             untold = [home for home in homes if home.name != self._name and home not in told]
             heard = await asyncio.gather(*(self._peers.offer(home, cohort, digest) for home in untold))
             told.update(itertools.compress(untold, heard))
@@ -319,40 +336,46 @@ class Inputs:
             return made
 
         async with self._making[int(digest[:4], 16) % len(self._making)]:
-            if data := self._recall(digest) or (
-                self.has(digest) and await asyncio.to_thread(self._read, digest)
-            ):
+            if data := await self._local(digest):
                 return data
             for number, places in recipe.parts_of(index).items():
                 await asyncio.to_thread(take, number, await self._chunk(parent, number), places)
             return await asyncio.to_thread(join)
 
     def has(self, digest: str) -> bool:
-        return self._disk.has(digest) or bool(self.memory.get(digest)) or self._disk.has(stored_name(digest))
+        return self._holds(digest) or self._disk.has(digest, stored_name(digest))
+
+    def _holds(self, digest: str) -> bool:
+        """As `has`, without looking into the neighbours' caches, which takes two system calls for each."""
+        disk = self._disk
+        return disk.holds(digest) or disk.holds(stored_name(digest)) or bool(self.memory.get(digest))
 
     def _read(self, digest: str) -> Bytes | None:
         """From a thread. Tasks that start together want the same chunks, and only one of them reads each."""
         with self._reading[int(digest[:4], 16) % len(self._reading)]:
-            data = self._recall(digest)
+            data = self.memory.get(digest)
             if data is None and (data := self._disk.read(digest)):
                 self.memory.remember(digest, data)
             return data
 
     def _read_stored(self, digest: str) -> Bytes | None:
         stored: Bytes | None = self._disk.read_unchecked(stored_name(digest))
-        if not stored and (packed := self._disk.read(digest) or self._recall(digest)):
+        if not stored and (packed := self._disk.read(digest) or self.memory.get(digest)):
             stored = chunks.compress(packed, least_saving=chunks.WORTHWHILE_SAVING)
             if stored is not packed:
                 self._disk.write(stored_name(digest), stored)
         return stored
 
-    def _recall(self, digest: str) -> Bytes | None:
-        known = self.memory.get(digest)
-        return known.data if known else None
-
     async def _get(self, cohort: str, digest: str, routes: Routes) -> Bytes:
-        if data := self._recall(digest) or (self.has(digest) and await asyncio.to_thread(self._read, digest)):
+        return await self._local(digest) or await self._for_use(cohort, digest, routes)
+
+    async def _local(self, digest: str) -> Bytes | None:
+        """A chunk from memory or from this machine's disk."""
+        if (data := self.memory.get(digest)) or not self.has(digest):
             return data
+        return await asyncio.to_thread(self._read, digest)
+
+    async def _for_use(self, cohort: str, digest: str, routes: Routes) -> Bytes:
         return await self._fetched(cohort, digest, routes.to(digest), use=True, serve=routes.is_home(digest))
 
     async def _fetched(self, cohort: str, digest: str, route: Route, *, use: bool, serve: bool) -> Bytes:
@@ -373,9 +396,11 @@ class Inputs:
 
         async def obtain() -> Chunk:
             chunk = await self._fetcher.fetch(cohort, digest, route)
-            if serve and not (digest in self._wanted and chunk.stored is chunk.packed):
+            if serve:
                 await asyncio.to_thread(self._disk.write, stored_name(digest), chunk.stored)
-            if digest in self._wanted:
+            if digest in self._wanted and serve and chunk.stored is chunk.packed:  # one file serves both
+                await asyncio.to_thread(self.memory.remember, digest, chunk.packed)
+            elif digest in self._wanted:
                 await self.keep(digest, chunk.packed)
             return chunk
 
