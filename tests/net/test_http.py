@@ -5,6 +5,7 @@ import contextlib
 import os
 import signal
 import socket
+import ssl
 import subprocess
 import sys
 from types import SimpleNamespace
@@ -121,6 +122,19 @@ async def test_with_tls_the_key_alone_is_not_enough():
                 with pytest.raises(Unreachable):
                     await get(client, port)
     assert not served
+
+
+@pytest.mark.parametrize(("curve", "served"), [(None, True), ("prime256v1", True), ("secp384r1", False)])
+async def test_a_handshake_takes_the_cheap_curve_whichever_the_caller_prefers(curve, served):
+    """Earlier versions name no curve, and leave the choice to their machine."""
+    caller = ssl.create_default_context(cadata=tls.for_ray(DEFAULT).authority)
+    tls._present(caller, tls.for_ray(DEFAULT))
+    if curve:
+        caller.set_ecdh_curve(curve)
+    async with serving(DEFAULT, {}) as port:
+        with contextlib.nullcontext() if served else pytest.raises(OSError):
+            _, writer = await asyncio.open_connection("127.0.0.1", port, ssl=caller)
+            writer.close()
 
 
 async def test_both_ends_bound_the_requests_in_flight(monkeypatch):

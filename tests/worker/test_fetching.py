@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import time
 from collections import Counter
 
@@ -11,6 +12,7 @@ from msgspec.structs import replace
 from kinmul.data import chunks
 from kinmul.errors import Corrupt, Unavailable
 from kinmul.net import http
+from kinmul.net.policy import Attempt
 from kinmul.planning.plan import CohortFacts
 from kinmul.pool.spreading import Homes
 from kinmul.protocol.tasks import Address
@@ -291,6 +293,51 @@ async def test_a_neighbour_that_gets_nowhere_is_not_waited_for(
         if trouble == "paused":
             other._neighbours._looking.cancel()
         assert await read_all(worker, store) == store.parts
+
+
+async def test_a_warm_task_does_not_look_into_the_neighbours_caches(stack, tmp_path, monkeypatch):
+    home, worker, _ = sharing_a_cache(stack, tmp_path, [store := Store(5)] * 3)
+    for digest, data in store.objects.items():
+        await home.adopt("cohort", digest, data, 5)
+    assert await read_all(worker, store) == store.parts and not store.reads
+    monkeypatch.setattr(os, "link", lambda *_: pytest.fail("it looked"))
+    assert await read_all(worker, store) == store.parts
+
+
+async def test_a_home_takes_an_offered_chunk_over_from_its_neighbour_without_reading_it(stack, tmp_path):
+    first, second = sharing_a_cache(stack, tmp_path, [store := Store(1)] * 2)
+    await first.adopt("cohort", digest := chunks.digest(store.parts[0]), store.parts[0], 1)
+    home, others = await serve(stack, "second", lambda *_: pytest.fail("it read"), second.has), connect(stack)
+    reply = await others._client.request(Attempt(peers.endpoint(home)), "POST", f"/chunks/cohort/{digest}")
+    assert reply.status == 202
+    assert os.path.samefile(*(tmp_path / f"worker-{n}" / f"{digest}.stored" for n in range(2)))
+
+
+async def test_only_a_home_writes_a_chunk_that_fits_in_memory(stack, tmp_path):
+    store = Store(12)
+    pool = await pool_of(stack, tmp_path, store, 8)
+    assert await asyncio.gather(*(read_all(each, store) for each in pool)) == 8 * [store.parts]
+    for digest in map(chunks.digest, store.parts):
+        written = [file.parent.name for file in tmp_path.glob(f"*/{digest}*")]
+        assert sorted(written) == sorted(each.name for each in pool[0].homes.of(digest, 2))
+
+
+@pytest.mark.parametrize("checks_before", [0, 1, 3])
+async def test_checks_hash_a_chunk_once_and_notice_whenever_it_rots(
+    stack, tmp_path, monkeypatch, checks_before
+):
+    [worker] = await pool_of(stack, tmp_path, store := Store(1), 1)
+    source, digest, hashed = await worker.open(store.cohort), chunks.digest, []
+    await worker.keep(source.digests[0], in_memory := bytearray(store.parts[0]))
+    loaded = await worker.load(source, [0], Effort(0))
+    monkeypatch.setattr(chunks, "digest", lambda data: hashed.append(data) or digest(data))
+    for _ in range(checks_before):
+        worker.verify(source, loaded)
+    assert len(hashed) == min(1, checks_before)
+    in_memory[100] ^= 1
+    with pytest.raises(Unavailable, match="rotted"):
+        worker.verify(source, loaded)
+    assert await read_all(worker, store) == store.parts
 
 
 async def test_a_chunk_that_is_kept_packed_is_compressed_once(stack, tmp_path, monkeypatch):
