@@ -32,9 +32,13 @@ _SETTINGS = {
     "RAY_gcs_rpc_server_reconnect_timeout_s": str(_WEEKS_S),
     "RAY_raylet_liveness_self_check_interval_ms": str(1000 * _WEEKS_S),
 }
-# glibc would give each of a worker's 70 threads an arena, which keeps freed memory for that thread alone.
-# It reads this limit only once, and Ray has started its threads before any code of ours runs.
-WORKER_VARIABLES = {"MALLOC_ARENA_MAX": "1"}
+# glibc reads these only once, and Ray has started its threads before any code of ours runs.
+WORKER_VARIABLES = {
+    # Each of a worker's 70 threads would get an arena, which keeps freed memory for that thread alone.
+    "MALLOC_ARENA_MAX": "1",
+    # The heap grows by huge pages. Faulting a chunk in by small ones costs four times as much as hashing it.
+    "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1",
+}
 _PORT_OPTIONS = (
     "node-manager-port",
     "object-manager-port",
