@@ -52,5 +52,5 @@ if __name__ == "__main__":
             cold, warm = measure(pool, *numbers)
             cpu, gigabytes = cold[1] - warm[1], cold[2] - warm[2]
             costs.append(cpu if asked.shared else cpu / gigabytes)
-            print(f"cold {cold[0]:.2f} s, warm {warm[0]:.2f} s; CPU {warm[1]:.1f} + {cpu:.1f}; {gigabytes:.2f} GB")
+            print(f"{cold[0]:.2f} s, then {warm[0]:.2f}; CPU {warm[1]:.1f} + {cpu:.1f}; {gigabytes:.2f} GB")
     print(f"{statistics.median(costs):.2f} CPU-s", "more" if asked.shared else "for a gigabyte")
