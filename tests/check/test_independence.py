@@ -11,6 +11,7 @@ import pytest
 
 import kinmul
 from kinmul.worker import service
+from kinmul.worker.resources.turns import Effort
 from tests.check.jobs import JOBS, Rig
 
 PACKAGE = Path(kinmul.__file__).parent
@@ -67,7 +68,9 @@ def among(functions: set[str], *prefixes: str) -> set[str]:
 async def test_the_product_the_check_and_verify_run_no_code_of_each_other(job, recorder, tmp_path):
     rig = Rig(JOBS[job], tmp_path)
     await rig.start()
-    await rig.context.sides()
+    inputs = rig.equipment.inputs
+    for source in await rig.context.sides():  # whoever first reads long rows counts their missing calls
+        inputs.verify(source, await inputs.load(source, range(len(source.digests)), Effort(0)))
     with recorder.watching() as product:
         digests = await rig.make_tiles()
     with recorder.watching() as check:

@@ -4,6 +4,7 @@ import asyncio
 
 from kinmul.data.chunks import digest
 from kinmul.protocol.replies import Tag, seal
+from kinmul.worker.inputs import cache as caches
 from kinmul.worker.inputs.cache import DiskCache
 from kinmul.worker.resources.turns import Gate
 from kinmul.worker.segments.held import Held
@@ -96,6 +97,14 @@ def test_neighbours_hold_a_chunk_once_and_each_keeps_it_by_its_own_bound(tmp_pat
         [digest(chunk)],
     ]
     assert second.read(digest(chunk)) == chunk
+
+
+def test_a_neighbour_that_starts_later_is_found(tmp_path, monkeypatch):
+    monkeypatch.setattr(caches, "LISTED_FOR_S", 0)
+    early = DiskCache(tmp_path / "early", 150, lambda: tmp_path.glob("late"))
+    assert not early.is_shared
+    DiskCache(tmp_path / "late", 150).write(digest(b"chunk"), b"chunk")
+    assert early.read(digest(b"chunk")) == b"chunk"
 
 
 def test_a_neighbours_damaged_file_is_a_miss_and_does_not_spoil_a_fresh_copy(tmp_path):

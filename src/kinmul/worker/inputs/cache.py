@@ -12,6 +12,8 @@ from typing import Generic, TypeVar
 from kinmul.data.chunks import Bytes, expand
 from kinmul.data.chunks import digest as digest_of
 
+LISTED_FOR_S = 1.0  # after which a cache looks again who its neighbours are
+
 K = TypeVar("K", bound=Hashable)
 V = TypeVar("V")
 
@@ -94,14 +96,22 @@ class DiskCache:
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         self.directory = directory
         self._find_neighbours = neighbours
-        self.neighbours = list(neighbours())
+        self._neighbours: list[Path] = []
+        self._listed_until = 0.0
         self._files: Recent[str, bool] = Recent(limit, self._remove)
         for entry in sorted(os.scandir(directory), key=lambda entry: entry.stat().st_mtime):
             self._files.put(entry.name, True, entry.stat().st_size, entry.stat().st_mtime)
 
     def expire(self, age_s: float) -> None:
         self._files.expire(age_s)
-        self.neighbours = list(self._find_neighbours())
+
+    @property
+    def neighbours(self) -> list[Path]:
+        """Listed when they are needed, since the workers of a machine do not start at the same moment."""
+        if time.monotonic() >= self._listed_until:
+            self._listed_until = time.monotonic() + LISTED_FOR_S
+            self._neighbours = list(self._find_neighbours())
+        return self._neighbours
 
     @property
     def is_shared(self) -> bool:

@@ -9,9 +9,26 @@ import asyncio
 import contextlib
 from collections import deque
 from collections.abc import AsyncIterator
+from dataclasses import dataclass
+from typing import NamedTuple
 
 from kinmul.data.chunks import Bytes
 from kinmul.worker.inputs.cache import DiskCache, Recent
+
+
+class Verified(NamedTuple):
+    """What was found in bytes that had a chunk's digest."""
+
+    checksum: int  # several times cheaper to take again than the digest
+    uncalled: int  # missing calls, and the codes that fill up its rows
+
+
+@dataclass
+class Remembered:
+    """A chunk in memory."""
+
+    data: Bytes
+    verified: Verified | None = None  # once a check has read it
 
 
 class ChunkMemory:
@@ -21,21 +38,21 @@ class ChunkMemory:
         self._disk = disk
         self._own_bytes, self._borrowed_bytes = own_bytes, borrowed_bytes
         self._evicted: deque[str] = deque()
-        self._recent: Recent[str, Bytes] = Recent(own_bytes + borrowed_bytes, self._evicted.append)
-        self._unwritten: dict[str, Bytes] = {}
+        self._recent: Recent[str, Remembered] = Recent(own_bytes + borrowed_bytes, self._evicted.append)
+        self._unwritten: dict[str, Remembered] = {}
 
-    def get(self, digest: str) -> Bytes | None:
+    def get(self, digest: str) -> Remembered | None:
         return self._recent.get(digest) or self._unwritten.get(digest)
 
     def remember(self, digest: str, data: Bytes) -> None:
         """For a chunk that is on the disk. Call it from a thread, since it may write others there."""
-        self._recent.put(digest, data, len(data))
+        self._recent.put(digest, Remembered(data), len(data))
         self._write_evicted()
 
     async def keep(self, digest: str, data: Bytes) -> None:
         """For a new chunk. Workers that share a disk cache write at once, to save each other the fetching."""
-        self._unwritten[digest] = data
-        self._recent.put(digest, data, len(data))
+        self._unwritten[digest] = known = Remembered(data)
+        self._recent.put(digest, known, len(data))
         if self._disk.is_shared:
             await asyncio.to_thread(self._write, digest)
         if self._evicted:
@@ -71,6 +88,6 @@ class ChunkMemory:
                 self._write(self._evicted.popleft())
 
     def _write(self, digest: str) -> None:
-        if data := self._unwritten.get(digest):
-            self._disk.write(digest, data)
+        if known := self._unwritten.get(digest):
+            self._disk.write(digest, known.data)
             self._unwritten.pop(digest, None)

@@ -10,7 +10,6 @@ from bisect import bisect_left
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
-from typing import NamedTuple
 
 import numpy as np
 from xxhash import xxh3_64_intdigest
@@ -28,7 +27,7 @@ from kinmul.store.client import Store
 from kinmul.worker.drills import Drill
 from kinmul.worker.inputs import spans as marker_spans
 from kinmul.worker.inputs.cache import DiskCache, Recent, stored_name
-from kinmul.worker.inputs.chunk_memory import ChunkMemory
+from kinmul.worker.inputs.chunk_memory import ChunkMemory, Remembered, Verified
 from kinmul.worker.inputs.fetching import Fetcher
 from kinmul.worker.inputs.neighbours import Neighbours
 from kinmul.worker.inputs.views import Recipe
@@ -37,7 +36,6 @@ from kinmul.worker.resources.turns import Demand, Effort, Gate, Threads
 
 GIVE_WAY_S = 5.0  # for so long at most, a task puts off its fetching for more urgent jobs
 TRANSFERS = 6  # at once: enough to fill the link while one of them waits for a frozen peer
-VERIFIED_BYTES = 400  # of memory, for one chunk's `Verified`
 OFFER_PAUSES_S = (0, 1, 2, 4, 8, 16, 32)  # a home that misses all offers fetches the chunk when it is asked
 
 RowReader = Callable[[Iterable[range]], Rows]  # as `Input.rows`, of chunks that have been loaded
@@ -83,13 +81,6 @@ class Input:
         return parts
 
 
-class Verified(NamedTuple):
-    """What was found in bytes that had a chunk's digest."""
-
-    checksum: int  # several times cheaper to take again than the digest
-    uncalled: int  # missing calls, and the codes that fill up its rows
-
-
 class Inputs:
     def __init__(
         self,
@@ -106,7 +97,6 @@ class Inputs:
         self._demand = demand or Demand(1)
         self._disk = disk
         self.memory = ChunkMemory(disk, memory_bytes, borrowed_bytes)
-        self._verified: Recent[str, Verified] = Recent(memory_bytes // 256)
         self._checksums: Recent[tuple[str, int], marker_spans.Checksums] = Recent(memory_bytes // 8)
         self._indexes: Recent[str, list[str]] = Recent(memory_bytes // 32)  # as they are when parsed
         self._bands: Recent[tuple[object, ...], marker_spans.Band] = Recent(memory_bytes // 16)
@@ -177,7 +167,7 @@ class Inputs:
 
     async def load(self, source: Input, indices: Sequence[int], effort: Effort) -> dict[int, Packed]:
         digests = [source.digests[index] for index in indices]
-        found = [self.memory.get(digest) for digest in digests]
+        found = [self._recall(digest) for digest in digests]
         if any(data is None for data in found):
             found = await self._threads.run(effort, lambda: [self._read(digest) for digest in digests])
         return {
@@ -247,14 +237,15 @@ class Inputs:
         cohort = source.cohort
         for index, packed in loaded.items():
             digest, data = source.digests[index], packed.ravel().data
-            known, checksum = self._verified.get(digest), xxh3_64_intdigest(data)
-            if not (known and known.checksum == checksum):
-                known = Verified(checksum, int(count_codes(packed.reshape(1, -1))[0, 3]))
+            known, checksum = self.memory.get(digest) or Remembered(data), xxh3_64_intdigest(data)
+            found = known.verified
+            if found is None or found.checksum != checksum:
+                found = Verified(checksum, int(count_codes(packed.reshape(1, -1))[0, 3]))
                 if chunks.digest(data) != digest:  # last, so that it also vouches for those two figures
                     self.memory.discard(digest)
                     raise Unavailable(f"a chunk of cohort {cohort.id} has rotted in a worker's memory")
-                self._verified.put(digest, known, VERIFIED_BYTES)
-            if not cohort.missing and known.uncalled > len(packed) * (-cohort.markers % 4):
+                known.verified = found
+            if not cohort.missing and found.uncalled > len(packed) * (-cohort.markers % 4):
                 raise KinmulError(
                     f"cohort {cohort.id} has missing calls that went uncounted; upload it again"
                 )
@@ -263,7 +254,7 @@ class Inputs:
         """Nobody tells a worker that a cohort was deleted, so it keeps none that is not in use."""
         self.memory.expire(age_s)
         self._disk.expire(age_s)
-        for kept in self._verified, self._checksums, self._bands, self._indexes:
+        for kept in self._checksums, self._bands, self._indexes:
             kept.expire(age_s)
 
     async def keep(self, digest: str, packed: Bytes) -> None:
@@ -353,25 +344,29 @@ class Inputs:
     def _read(self, digest: str) -> Bytes | None:
         """From a thread. Tasks that start together want the same chunks, and only one of them reads each."""
         with self._reading[int(digest[:4], 16) % len(self._reading)]:
-            data = self.memory.get(digest)
+            data = self._recall(digest)
             if data is None and (data := self._disk.read(digest)):
                 self.memory.remember(digest, data)
             return data
 
     def _read_stored(self, digest: str) -> Bytes | None:
         stored: Bytes | None = self._disk.read_unchecked(stored_name(digest))
-        if not stored and (packed := self._disk.read(digest) or self.memory.get(digest)):
+        if not stored and (packed := self._disk.read(digest) or self._recall(digest)):
             stored = chunks.compress(packed, least_saving=chunks.WORTHWHILE_SAVING)
             if stored is not packed:
                 self._disk.write(stored_name(digest), stored)
         return stored
+
+    def _recall(self, digest: str) -> Bytes | None:
+        known = self.memory.get(digest)
+        return known.data if known else None
 
     async def _get(self, cohort: str, digest: str, routes: Routes) -> Bytes:
         return await self._local(digest) or await self._for_use(cohort, digest, routes)
 
     async def _local(self, digest: str) -> Bytes | None:
         """A chunk from memory or from this machine's disk."""
-        if (data := self.memory.get(digest)) or not self.has(digest):
+        if (data := self._recall(digest)) or not self.has(digest):
             return data
         return await asyncio.to_thread(self._read, digest)
 
