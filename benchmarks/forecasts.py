@@ -34,7 +34,7 @@ def measure(client: Any, cohort: Callable[[int, int, float], Any], kind: str, sh
     report = job.report()
     started, ended = (datetime.fromisoformat(report[at]) for at in ("started_at", "ended_at"))
     took_s, cpu_s = (ended - started).total_seconds(), sum(report["cpu_s"].values())
-    ratio, why = took_s / report["forecast_s"], (report["slow_because"] or "")[-24:]
+    ratio, why = took_s / report["forecast_s"], (report["slow_because"] or "")[4:24]
     print(
         f"{kind} {shape.replace('000x', 'k ')}: {took_s:.2f} s, x{ratio:.2f}, CPU {cpu_s:.0f} {why}".strip()
     )

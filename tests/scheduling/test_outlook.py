@@ -45,6 +45,7 @@ def test_the_time_left_follows_the_pace_whatever_was_forecast(slowness):
     assert all(abs(now + left - took_s) < 0.2 * took_s for now, left, _ in job.said if now > took_s / 2)
     assert (job.outlook.slow_because is None) == (slowness == 1)
     assert slowness > 1 or not any(because for _, _, because in job.said)
+    assert job.outlook.unhindered_s == pytest.approx(took_s, rel=0.05)
 
 
 @pytest.mark.parametrize(
@@ -59,7 +60,7 @@ def test_the_cause_is_named_while_the_job_runs_and_after_it_has_ended(count, how
     job = Watched().impair(count, **how)
     job.run()
     assert words in next(because for _, _, because in job.said if because)
-    assert words in job.outlook.slow_because
+    assert words in job.outlook.slow_because and job.outlook.unhindered_s is None
 
 
 def test_a_lagging_coordinator_and_a_takeover_are_named():

@@ -59,7 +59,7 @@ class JobReport(TypedDict):
     steps_done: int  # of a job of several steps, such as PCA
     tiles: TileReport
     waiting_for: str | None
-    forecast_s: float | None  # from its start to its end, on idle workers that lack its cohorts
+    forecast_s: float | None  # from its start to its end, on idle workers
     seconds_left: float | None  # by its recent pace, while it runs and waits for nothing
     slow_because: str | None  # if it is, or was, well behind its forecast
     place: int | None  # in the queue, from 1

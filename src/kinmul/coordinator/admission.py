@@ -188,6 +188,7 @@ async def dry_run(service: Service, user: str, asked: models.Submission) -> mode
     else:
         request, _ = await _request(service, resolved)
         (plan, cost), _ = await _plan_what_is_new(service, resolved, request, service.runner.census())
+        cost = service.forecasts.calibration.corrected(plan, cost)
     return models.DryRun(
         plan=plan_info(plan, service.runner.bearable_losses),
         shape=(resolved.a.facts.samples, resolved.b.facts.samples),
@@ -233,12 +234,13 @@ async def _admit(service: Service, resolved: ResolvedSubmission) -> JobRecord:
         effort=cost.effort,
         table_bytes=max(room_for(plan), adopted_bytes),
         size_class=bisect(SIZE_CLASSES_S, cost.effort / rate),
-        forecast_s=cost.cold_seconds,
+        forecast_s=service.forecasts.seconds(plan, cost),
         bearable_losses=service.runner.bearable_losses,
         rank=await _rank(jobs, resolved.user, before, cost.effort, rate),
     )
     job = await jobs.accept(resolved.job_request, work)
     service.runner.wake()
+    service.forecasts.accepted(job.id, plan, cost)
     log.info("accepted: p=%d q=%d on %d workers", plan.p, plan.q, plan.workers, extra={"job": job.id})
     return job
 

@@ -99,6 +99,7 @@ async def serve(config: Config, node: Node, node_start: str, folder: Path, direc
                     tasks.create_task(runner.relieve_the_silent(pulse))
                 for task in (
                     maintenance.relay_endings,
+                    maintenance.learn_from_jobs,
                     maintenance.claim_bucket,
                     maintenance.announce_gateway,
                     maintenance.collect,

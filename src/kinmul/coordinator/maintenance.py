@@ -36,6 +36,7 @@ log = logging.getLogger(__name__)
 async def relay_endings(service: Service) -> float:
     async for job_id, state in service.ledger.jobs.endings(service.runner.endings.announce_all):
         service.runner.endings.announce(job_id)
+        service.forecasts.ended(job_id)
         if state != "archived":
             service.metrics.endings.labels(state).inc()
         if state == "done":
@@ -43,6 +44,11 @@ async def relay_endings(service: Service) -> float:
         if state == "cancelled":
             service.runner.wake()
     return 0.5
+
+
+async def learn_from_jobs(service: Service) -> float:
+    await service.forecasts.learn(service.ledger.jobs)
+    return 0
 
 
 async def compare(service: Service) -> float:

@@ -8,6 +8,7 @@ from typing import Annotated, ParamSpec, TypeVar, cast
 from fastapi import Depends, Path, Request
 
 from kinmul.config import Config
+from kinmul.coordinator.forecasts import Forecasts
 from kinmul.coordinator.metrics import Metrics
 from kinmul.coordinator.offload import PROCESSES, Offload
 from kinmul.coordinator.plans import RecentPlans
@@ -51,6 +52,7 @@ class Service:
     autosomal_markers: dict[tuple[str, str], int | None] = field(default_factory=dict)
     # By a lookup's two cohorts, the number of markers that it compares. The oldest are dropped.
     compared_markers: dict[tuple[str, str], int] = field(default_factory=dict)
+    forecasts: Forecasts = field(default_factory=Forecasts)
     plans: RecentPlans = field(default_factory=RecentPlans)
     warnings: list[str] = field(default_factory=list)
     # Few, because the threads share the interpreter with running jobs. A user has one at a time.

@@ -545,7 +545,7 @@ class JobInfo(ResponseBody):
     steps_done: int = 0  # of a job of several steps, which cannot know how many it will take
     tiles: TileCounts
     waiting_for: str | None
-    forecast_s: float | None = None  # from its start to its end, on idle workers that lack its cohorts
+    forecast_s: float | None = None  # from its start to its end, on idle workers
     seconds_left: float | None = None  # by its recent pace, while it runs and waits for nothing
     slow_because: str | None = None  # if it is, or was, well behind its forecast
     place: int | None  # in the queue, from 1

@@ -1,7 +1,7 @@
 """When a running job should end, and why it is behind its forecast if it is."""
 
 from collections import defaultdict, deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Sequence, Set
 
 from kinmul.protocol.tasks import Usage
 from kinmul.scheduling.state import JobState, SlotState
@@ -30,7 +30,7 @@ class Outlook:
         """The forecast is for all of the job's `tiles`. Earlier owners have taken `earlier_s` over some."""
         self._state = state
         self._forecast_s, self._tiles, self._earlier_s = forecast_s, tiles, earlier_s
-        self._began = state.now
+        self._began, self._was_begun = state.now, state.tiles_left < tiles
         self._tiles_left = deque([(state.now, state.tiles_left)])  # and when
         self._working_s = 0.0  # the share of its workers' cores that were in use, summed over time
         self._lasted_s: dict[str, float] = defaultdict(float)  # by cause
@@ -65,10 +65,17 @@ class Outlook:
             f"{self._working_s / max(running_s, SLOW_S):.0%} of their cores"
         )
 
-    def look(self, lag_s: float, usages: Sequence[Usage]) -> None:
+    @property
+    def unhindered_s(self) -> float | None:
+        """How long it has run, if hardly anything has held it up and no earlier owner has made tiles."""
+        running_s = self._state.now - self._began
+        is_hindered = sum(self._lasted_s.values()) > LOST * running_s
+        return None if is_hindered or self._was_begun else self._earlier_s + running_s
+
+    def look(self, lag_s: float, usages: Sequence[Usage], unwell: Set[str] = frozenset()) -> None:
         """Call it a few times a second, with its workers' last reports. `lag_s` is as in `TimePassed`."""
         now, history = self._state.now, self._tiles_left
-        self._cause, sentence = next(self._causes(lag_s, usages), (None, ""))
+        self._cause, sentence = next(self._causes(lag_s, usages, unwell), (None, ""))
         self._working_s += (now - history[-1][0]) * _mean(usages, "working")
         if self._cause:
             self._said[self._cause] = sentence
@@ -77,7 +84,7 @@ class Outlook:
         while history[1][0] < now - max(RECENT_S, (now - self._began) / 3):
             history.popleft()
 
-    def _causes(self, lag_s: float, usages: Sequence[Usage]) -> Iterator[tuple[str, str]]:
+    def _causes(self, lag_s: float, usages: Sequence[Usage], unwell: Set[str]) -> Iterator[tuple[str, str]]:
         """Those that hold now, each with its sentence. One that could explain another comes before it."""
         slots, planned = self._state.slots, self._state.plan.slots
         members = [slot for slot in slots if slot.group]
@@ -93,7 +100,9 @@ class Outlook:
         share, wait = max((_mean(usages, each), each) for each in WAITS)
         if share >= LOST:
             yield wait, WAITS[wait].format(f"{share:.0%}")
-        if (late := sum(slot.state is not SlotState.PROMPT for slot in slots)) > MANY * len(slots):
+        # Lateness alone does not count, since every task is late at first if the forecast was too low.
+        late = sum(not slot.up or (slot.state is SlotState.LAGGING and slot.name in unwell) for slot in slots)
+        if late > MANY * len(slots):
             yield (
                 "late",
                 f"{late} of its {len(slots)} workers have been late or lost, and others did their tasks",

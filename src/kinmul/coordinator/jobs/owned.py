@@ -162,7 +162,8 @@ class OwnedJob:
             self._events += [self._outranked(self._job), self._survey()]
             self._decide()
             if self._outlook:
-                self._outlook.look(self._pool.round_trip_s, self._usages(self._job))
+                unwell = set(self._pool.health.unwell(now))
+                self._outlook.look(self._pool.round_trip_s, self._usages(self._job), unwell)
         self._decide()  # reports that have arrived come first, and do not count as time spent scanning
         if now >= self._next_scan_at:
             began = time.thread_time()
@@ -445,6 +446,7 @@ class OwnedJob:
             cpu_s=dict(job.cpu_s),
             seconds_left=round(self._outlook.seconds_left, 2),
             slow_because=self._outlook.slow_because,
+            unhindered_s=self._outlook.unhindered_s,
             timeline=self._new_rows(job) if with_timeline else None,
             timeline_from=self._rows_recorded,
         )

@@ -59,6 +59,7 @@ class JobProgress(msgspec.Struct, frozen=True):
     cpu_s: dict[str, float] = {}
     seconds_left: float | None = None
     slow_because: str | None = None
+    unhindered_s: float | None = None  # as in `Outlook`
     # New rows of (worker, kind, stripe, start_s, end_s, outcome), and how many this epoch has before them.
     timeline: list[tuple[Any, ...]] | None = None
     timeline_from: int = 0
