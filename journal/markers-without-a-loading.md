@@ -84,6 +84,9 @@ for each sample, so it is noisy.
 | 4% | 0.95 | 1.00 | 0.98 | 1.01 | 1.00 | NaN |
 | 10% | 0.95 | 0.98 | 0.96 | 0.98 | 0.97 | NaN |
 
+So few markers are a noisy sample by themselves. With 1,100 of 30,000, of which half of 120 training samples lacked all, eight seeds gave 0.88 to 1.10
+of the place that all markers give, and 0.99 on average. They gave 0.93 to 1.09 when nobody lacked them. So the tests compare with the same markers.
+
 This assumes that the samples which lack a marker are like the others. If one ancestry lacks it, the marker says nothing about that ancestry,
 and no scale can mend that.
 

@@ -14,7 +14,7 @@ import kinmul
 from kinmul.analyses.steps import pca
 from tests.cli.test_grm import client, run  # noqa: F401 (fixtures)
 from tests.genotypes.writers import study, write
-from tests.steps import local
+from tests.steps import local, test_summed_loadings
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
 PAIRWISE = {"missing": "pairwise"}
@@ -207,7 +207,7 @@ def test_loadings_suit_a_small_array_that_half_of_the_training_samples_lack_unle
     data, trains = study(160, 30_000), np.arange(160) < 120
     data.calls[:] = local.populations(160, 30_000, groups=2)
     later = replace(data, calls=np.where(np.arange(30_000) < 1100, data.calls, 3)).take(slice(120, None))
-    true = local.run(local.Pca().of(1, trains, 100), data.calls).by_sample[120:, 1]
+    true = test_summed_loadings.placed(later.calls, test_summed_loadings.loadings_of(data.calls[:120]))
     data.calls[:60, :1100] = 3
     bed, new = write(data, tmp_path / "a.bed"), write(later, tmp_path / "b.bed")
     result = kinmul.pca(bed, 1, client, train=trains, **PAIRWISE)
