@@ -6,6 +6,7 @@ from collections.abc import Iterator
 
 from msgspec.structs import replace
 
+from kinmul.arithmetic.kernel.bits import MOST_ROWS
 from kinmul.data.chunks import chunk_rows
 from kinmul.planning import costs
 from kinmul.planning.costs import Capacity
@@ -87,11 +88,13 @@ def _grid_cuts(draft: Plan, capacity: Capacity, budget: MemoryBudget) -> Iterato
     passes = max(costs.raw_products(draft), costs.TERMS * bool(draft.rounding))  # a screen may not suffice
     passes *= draft.multiplied_markers / draft.markers
     is_wide = draft.markers > MANY_MARKERS
-    quick = (
-        (LONGEST_WIDE_TASK_S if is_wide else LONGEST_TASK_S)
-        * capacity.core_rate
-        / (draft.markers * (passes + costs.recount_price(draft) / 4))
-    )
+    entries_s = capacity.core_rate / (
+        draft.markers * (passes + costs.recount_price(draft) / 4)
+    )  # of one core
+    quick = (LONGEST_WIDE_TASK_S if is_wide else LONGEST_TASK_S) * entries_s
+    # A long job's tasks may take longer, until they fill one call of the kernel.
+    for_each_round = draft.a.samples * draft.b.samples / (1 + draft.symmetric) / (capacity.cores * ROUNDS)
+    quick = max(quick, min(MOST_ROWS**2, LONGEST_WIDE_TASK_S * entries_s, for_each_round))
     # Rather long tasks than too many tiles. The next smaller shape has at least a third of the area.
     few = 3 * draft.a.samples * draft.b.samples / MANY_TILES
     allowed = ALLOWED_TERMS_TILE if draft.rounding else (TABLE_ROWS if is_wide else 256) ** 2
