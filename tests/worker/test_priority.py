@@ -86,3 +86,10 @@ async def test_a_transfer_gives_way_while_more_urgent_jobs_could_use_every_core_
             assert not waiting.done()
         await waiting
         assert demand.passes_others(URGENT) and not demand.passes_others(OTHER)
+
+
+async def test_extra_tasks_get_in_only_while_the_queue_is_long_and_memory_is_left():
+    async def count(tasks: int, size: float) -> int:
+        return sum(await admitted(Gate(4, extra=1), *[(OTHER, size)] * tasks))
+
+    assert [await count(6, 0.5), await count(12, 0.5), await count(12, 0.7)] == [4, 5, 4]

@@ -34,10 +34,13 @@ class Gate:
 
     A task's size is the memory that it needs, in places, and it takes that many rounded up. A more urgent job
     does not wait for those places, as long as the sizes of all who are inside fit the gate.
+
+    While the queue is long, `extra` further tasks are let in, if that leaves a place's memory free. They use
+    the cores while others wait for the interpreter or the disk. At a job's end they would only delay those.
     """
 
-    def __init__(self, width: int) -> None:
-        self._width = width
+    def __init__(self, width: int, extra: int = 0) -> None:
+        self._width, self._extra = width, extra
         self._inside: dict[asyncio.Future[None], tuple[float, float]] = {}  # rank and size
         self._waiting: list[tuple[float, int, float, asyncio.Future[None]]] = []
         self._arrivals = itertools.count()
@@ -68,7 +71,8 @@ class Gate:
         inside = self._inside.values()
         places = math.ceil(size) + sum(math.ceil(each) for other, each in inside if not outranks(rank, other))
         memory = size + sum(each for _, each in inside)
-        return max(places, memory) <= self._width and len(inside) < NESTING * self._width
+        extra = self._extra if 2 * len(self._waiting) > self._width >= memory + 1 else 0
+        return places <= self._width + extra and memory <= self._width and len(inside) < NESTING * self._width
 
 
 class Demand:
@@ -146,24 +150,28 @@ class Cores:
 
     def __init__(self, count: int) -> None:
         self._count = count
-        self._steps: set[Step] = set()
+        self._ranks: dict[Step, float] = {}
+        self._pauses_some = False
 
     @contextlib.asynccontextmanager
     async def turn(self, step: Step) -> AsyncIterator[None]:
-        self._steps.add(step)
-        self._arrange()
+        self._ranks[step] = step.effort.rank
+        self._arrange(step)
         try:
             await step.may_run.wait()
             yield
         finally:
-            self._steps.remove(step)
+            del self._ranks[step]
             step.pause(False)
             self._arrange()
 
-    def _arrange(self) -> None:
-        most_urgent = heapq.nsmallest(self._count, (step.effort.rank for step in self._steps))
-        for step in self._steps:
-            step.pause(outranks(most_urgent[-1], step.effort.rank))
+    def _arrange(self, *new: Step) -> None:
+        """Usually no step is paused, and then only a `new` one has to be told anything."""
+        ranks = sorted(self._ranks.values()) or [0]
+        last_served, paused_some = ranks[: self._count][-1], self._pauses_some
+        self._pauses_some = outranks(last_served, ranks[-1])
+        for step in self._ranks if paused_some or self._pauses_some else new:
+            step.pause(outranks(last_served, step.effort.rank))
 
 
 class Threads:
@@ -197,13 +205,16 @@ class Threads:
             effort.wall_s += max(cpu_s, wall_s - step.paused_s)
 
     async def _to_the_end(self, work: Callable[[], T], stop: Stop) -> T:
-        running = asyncio.get_running_loop().run_in_executor(self._pool, work)
+        """An event takes half as many turns of the loop as a shielded `run_in_executor`."""
+        loop, ended, running = asyncio.get_running_loop(), asyncio.Event(), self._pool.submit(work)
+        running.add_done_callback(lambda _: loop.is_closed() or loop.call_soon_threadsafe(ended.set))
         try:
-            return await asyncio.shield(running)
+            await ended.wait()
         except asyncio.CancelledError:
             stop.set()
-            await asyncio.gather(running, return_exceptions=True)
+            await ended.wait()
             raise
+        return running.result()
 
 
 def _yield_by(niceness: int) -> None:

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Hashable
 from contextlib import AbstractAsyncContextManager, asynccontextmanager
 from dataclasses import dataclass
 from typing import Any, NamedTuple
@@ -76,6 +76,7 @@ class Equipment:
     drill: Drill
     demand: Demand
     meter: UsageMeter
+    next_products: Gate  # those that run, and the next round's, whose bands are prepared meanwhile
     # Tile tasks have threads of their own, so that a stripe's end never waits for another's product.
     product_gate: Gate
     product_threads: Threads
@@ -112,6 +113,7 @@ class JobContext:
         self.checks_draw: Draw | None = None  # once the check has proved that screen's table
         self.awaited: dict[int, Awaited] = {}  # by tile, from its check's preparation until its test
         self._sides: list[Input] = []
+        self.preparing: dict[Hashable, asyncio.Lock] = defaultdict(asyncio.Lock)  # by `Need.key`
         self.drawn: Drawn | None = None  # the maker's version of a sampled screen's draw
 
     async def sides(self) -> list[Input]:
@@ -141,7 +143,7 @@ class JobContext:
         Those of a panel serve later lookups too, if they follow from its rows `alone`.
         """
         cohort, cache = (self.plan.a, self.plan.b)[side].digest, self.equipment.sketches
-        key, of_panel = (f"{name} {cohort}", span), LimbKey(ANY_JOB, cohort, f"{name} {span}")
+        key, of_panel = self.band_key(name, side, span), LimbKey(ANY_JOB, cohort, f"{name} {span}")
         async with self.totalling[key]:
             if (found := self.totals.get(key)) is None:
                 known = cache.get(of_panel)
@@ -150,6 +152,10 @@ class JobContext:
                 if alone and side == self.plan.panel_side:
                     cache.put(of_panel, found, found.nbytes)
         return found
+
+    def band_key(self, name: str, side: int, span: range) -> tuple[str, range]:
+        """Where `totals` has what `of_band` has worked out."""
+        return f"{name} {(self.plan.a, self.plan.b)[side].digest}", span
 
     def product_turn(self, effort: Effort, needed_bytes: int) -> AbstractAsyncContextManager[None]:
         own = self.equipment

@@ -1,6 +1,8 @@
 """Answering stripes at one point."""
 
 import asyncio
+import contextlib
+from collections.abc import AsyncIterator
 from functools import cache, partial
 
 from kinmul.analyses import grm_screen
@@ -14,7 +16,7 @@ from kinmul.protocol.replies import WHOLE, Piece, seal
 from kinmul.protocol.tasks import Multiply
 from kinmul.worker.inputs.rows import RowReader
 from kinmul.worker.resources.turns import Effort, Threads
-from kinmul.worker.tasks import finishing, gathering, marker_counts, products, sampled
+from kinmul.worker.tasks import finishing, gathering, marker_counts, preparing, products, reducing, sampled
 from kinmul.worker.tasks.batches import Finished, Output, segment_writer, side_by_side
 from kinmul.worker.tasks.context import JobContext
 
@@ -49,7 +51,11 @@ async def compute(
         await sampled.drawn(context, effort)
     size = product_bytes(plan, on_grid=gathering.is_tile(plan, task.point))
     with equipment.unsynced.claim(effort.rank) as claim:
-        async with context.product_turn(effort, size), equipment.inputs.memory.making_room(size):
+        async with (
+            _prepared(context, task, effort) if output else contextlib.nullcontext(),
+            context.product_turn(effort, size),
+            equipment.inputs.memory.making_room(size),
+        ):
             with equipment.meter.during("computing"):
                 made = await _make(context, task, needs, effort, sync=output is not None)
             if isinstance(made, Finished):
@@ -71,6 +77,22 @@ def _spans_read(context: JobContext, task: Multiply, side: int) -> list[range]:
     plan, stripe = context.plan, context.plan.stripe(task.stripe)
     blocks, bands = encode.blocks_read(plan.code, task.point, side), (stripe.rows, stripe.columns)[side]
     return [span for block in blocks for span in geometry.block_rows(plan, side, bands, block)]
+
+
+@contextlib.asynccontextmanager
+async def _prepared(context: JobContext, task: Multiply, effort: Effort) -> AsyncIterator[None]:
+    """Prepares a tile's bands while the products before it run. Not much sooner, or they might be evicted.
+
+    An urgent product does not queue behind those.
+    """
+    tile = context.plan.tile_at(task.stripe, task.point)
+    needs = [] if tile is None else [*sampled.needs(context, tile), *reducing.needs(context, tile)]
+    queues = needs and task.priority > 0
+    async with (
+        context.equipment.next_products.turn(effort.rank, 1 / 4) if queues else contextlib.nullcontext()
+    ):
+        await preparing.prepare(context, needs, effort)
+        yield
 
 
 async def _make(

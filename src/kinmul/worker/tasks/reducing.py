@@ -17,6 +17,7 @@ from kinmul.worker.resources.turns import Effort, Threads
 from kinmul.worker.tasks import marker_counts, restating, screening, sketching
 from kinmul.worker.tasks.context import JobContext
 from kinmul.worker.tasks.packing import Products
+from kinmul.worker.tasks.preparing import Need
 from kinmul.worker.tasks.relating.checking import Checker
 from kinmul.worker.tasks.relating.making import Maker
 
@@ -78,6 +79,15 @@ def of_large(
 
 def laid_out(context: JobContext, exact: ExactTile) -> NDArray[np.generic]:
     return context.equipment.drill.reduced(context.plan.reducer.laid_out(exact))
+
+
+def needs(context: JobContext, tile: int) -> list[Need]:
+    """What the reducer needs of the tile's bands."""
+    return [
+        Need(context.band_key("counts", *band), context.totals.get, partial(_counts, context, *band))
+        for band in enumerate(context.plan.samples_of(tile))
+        if context.plan.reducer.needs_counts
+    ]
 
 
 async def _exact(context: JobContext, tile: int, products: Products, effort: Effort) -> ExactTile:

@@ -1,6 +1,6 @@
 """A maker's side of the sampled screen: each band's drawn markers and margins, and their product."""
 
-from collections.abc import AsyncIterator, Iterable, Sequence
+from collections.abc import AsyncIterator, Iterable, Iterator, Sequence
 from functools import partial
 
 import numpy as np
@@ -13,6 +13,9 @@ from kinmul.worker.inputs.rows import RowReader
 from kinmul.worker.resources.turns import Effort, Threads
 from kinmul.worker.tasks import marker_classes
 from kinmul.worker.tasks.context import JobContext
+from kinmul.worker.tasks.preparing import Need
+
+_MARGINS = "sampled margins"
 
 
 async def drawn(context: JobContext, effort: Effort) -> Drawn:
@@ -26,6 +29,15 @@ async def drawn(context: JobContext, effort: Effort) -> Drawn:
     async with context.classifying:
         context.drawn = context.drawn or await context.equipment.tile_threads.run(effort, work_out)
     return context.drawn
+
+
+def needs(context: JobContext, tile: int) -> Iterator[Need]:
+    """What the tile's maker needs of its bands, if the job is sampled."""
+    for band in enumerate(context.plan.samples_of(tile)) if context.plan.sampling else ():
+        yield Need(
+            _name(context, *band), context.equipment.inputs.memory.get, partial(_gathered, context, *band)
+        )
+        yield Need(context.band_key(_MARGINS, *band), context.totals.get, partial(margins, context, *band))
 
 
 async def product(
@@ -56,7 +68,7 @@ async def margins(context: JobContext, side: int, span: range, effort: Effort) -
             total += await threads.run(effort, partial(table.margins, rows, markers))
         return total
 
-    return await context.of_band("sampled margins", side, span, add_up)
+    return await context.of_band(_MARGINS, side, span, add_up)
 
 
 async def _gathered(context: JobContext, side: int, span: range, effort: Effort) -> Rows:
@@ -65,7 +77,7 @@ async def _gathered(context: JobContext, side: int, span: range, effort: Effort)
     cohort, memory = (plan.a, plan.b)[side], equipment.inputs.memory
     if not (real := range(cohort.samples)[span.start : span.stop]):
         return [len(span)]
-    name = f"drawn by {plan.digest} from {cohort.digest} {real}"
+    name = _name(context, side, real)
     async with context.totalling[name, real]:
         if known := memory.get(name):
             gathered = np.frombuffer(known.data, np.uint8).reshape(len(real), -1)
@@ -75,6 +87,10 @@ async def _gathered(context: JobContext, side: int, span: range, effort: Effort)
                 await equipment.tile_threads.run(effort, partial(table.gather, rows, markers, gathered))
             await equipment.tile_threads.run(effort, partial(memory.remember, name, gathered.ravel().data))
     return [gathered, len(span) - len(real)] if len(real) < len(span) else [gathered]
+
+
+def _name(context: JobContext, side: int, span: range) -> str:
+    return f"drawn by {context.plan.digest} from {(context.plan.a, context.plan.b)[side].digest} {span}"
 
 
 async def _by_spans(

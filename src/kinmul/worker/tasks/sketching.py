@@ -24,8 +24,9 @@ from kinmul.check.sums import Sums
 from kinmul.errors import KinmulError
 from kinmul.planning.memory import RECOUNTED_CHUNKS
 from kinmul.worker.resources.turns import Effort
-from kinmul.worker.tasks import marker_classes, marker_counts
+from kinmul.worker.tasks import marker_classes, marker_counts, preparing
 from kinmul.worker.tasks.context import ANY_JOB, Awaited, JobContext, SketchKey
+from kinmul.worker.tasks.preparing import Need
 
 CHUNKS_AT_ONCE = 8
 DRAWN: tuple[
@@ -354,15 +355,20 @@ async def _allowances(
     )
 
 
-async def prepare(context: JobContext, tile: int, effort: Effort) -> None:
+async def prepare(context: JobContext, tile: int, effort: Effort, others: Sequence[Need] = ()) -> None:
     """Does all of the check that does not need the tile, so that it is done by the time the tile is."""
     await marker_counts.fetch(context, effort)
-    async with context.tile_turn(effort, only_checks=True):
-        if context.plan.splits_markers and not context.plan.sampling:
+    needs = list(others)
+    if context.plan.splits_markers and not context.plan.sampling:
+        async with context.tile_turn(effort, only_checks=True):
             context.awaited[tile] = await _awaited(context, tile, effort)
-            return
-        for product in await required(context, effort, range(context.plan.markers)):
-            await _tile_sketches(context, tile, product, effort)
+    else:
+        needs += [
+            Need(key, context.equipment.sketches.get, partial(_band_sketch, context, side, key))
+            for product in await required(context, effort, range(context.plan.markers))
+            for side, key in enumerate(_sketch_keys(context, tile, product))
+        ]
+    await preparing.prepare(context, needs, effort)
 
 
 async def prefetch_bands(context: JobContext, tile: int, effort: Effort) -> None:
@@ -425,6 +431,11 @@ async def _chunking(context: JobContext, side: int) -> rows.Chunking:
 
 
 async def _tile_sketches(context: JobContext, tile: int, product: Required, effort: Effort) -> list[Sketch]:
+    keys = _sketch_keys(context, tile, product)
+    return [await _band_sketch(context, side, key, effort) for side, key in enumerate(keys)]
+
+
+def _sketch_keys(context: JobContext, tile: int, product: Required) -> list[SketchKey]:
     """Of its band of A, and of B. In A·Aᵀ one sketch of a band serves on either side, but never on both.
 
     Equal weights on both sides would pass any error that is the negative of its transpose.
@@ -438,7 +449,7 @@ async def _tile_sketches(context: JobContext, tile: int, product: Required, effo
     # A draw serves only one job.
     if (panel := context.plan.panel_side) is not None and product.views[panel] != DRAWN:
         keys[panel] = keys[panel]._replace(job=ANY_JOB, epoch=0, missing=cohorts[panel].missing)
-    return [await _band_sketch(context, side, key, effort) for side, key in enumerate(keys)]
+    return keys
 
 
 async def _band_sketch(context: JobContext, side: int, key: SketchKey, effort: Effort) -> Sketch:

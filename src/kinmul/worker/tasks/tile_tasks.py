@@ -16,7 +16,7 @@ from kinmul.protocol.tasks import DECODED, Check, Decode, Fault, Status
 from kinmul.worker.resources.room import Claim
 from kinmul.worker.resources.turns import Effort
 from kinmul.worker.segments.writing import SegmentWriter
-from kinmul.worker.tasks import finishing, sketching
+from kinmul.worker.tasks import finishing, reducing, sketching
 from kinmul.worker.tasks.batches import Finished, Output, segment_writer, side_by_side
 from kinmul.worker.tasks.context import JobContext
 from kinmul.worker.tasks.gathering import fetching, gather
@@ -137,5 +137,5 @@ async def _receive(context: JobContext, task: Check, claim: Claim, effort: Effor
                 lambda done: None if done.cancelled() else context.received.add(task.tile)
             )
         with context.equipment.demand.working(effort.rank):
-            await sketching.prepare(context, task.tile, effort)
+            await sketching.prepare(context, task.tile, effort, reducing.needs(context, task.tile))
         return await asyncio.shield(arrival)
