@@ -3,7 +3,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from kinmul.check import codings, library, sums, trial
+from kinmul.check import codings, library, pairs, sums, trial
 from kinmul.check.freivalds import TRIALS
 from tests.kernel import plain
 
@@ -74,3 +74,18 @@ def test_the_start_up_test_passes_until_an_offset_is_kept_in_16_bits(monkeypatch
     monkeypatch.setattr(sums.Sums, "add", add)
     with pytest.raises(trial.WrongSums):
         trial.prove()
+
+
+@pytest.mark.parametrize(
+    "shape, minimum", [((1, 1), 0.1), ((7, 131), 0.3), ((40, 300), 0.2), ((300, 257), 0)]
+)
+def test_a_screens_candidates_are_the_pairs_whose_distance_both_samples_allow(shape, minimum):
+    a, b = (np.random.default_rng(side).binomial(2, 0.5, (side, 24)) for side in shape)
+    counts = [(each[:, :, None] == np.arange(4)).sum(axis=1) for each in (a, b)]
+    padded = np.pad((a @ b.T).astype(np.int32), (0, 3), constant_values=99)
+    distance = ((a[:, None] - b) ** 2).sum(axis=2)
+    wanted = distance <= (2 - 4 * minimum) * np.minimum(counts[0][:, 1, None], counts[1][:, 1]) + 1e-9
+    assert (
+        pairs.candidates(padded, (0, 1, 2, 0), counts, 24, minimum).tolist() == np.argwhere(wanted).tolist()
+    )
+    assert minimum or wanted.sum() > pairs._USUAL_ROOM

@@ -23,6 +23,16 @@ def path() -> str:
     return wanted
 
 
+def counts_wide() -> bool:
+    """Whether to count bits with the instruction that AVX-512 has for it."""
+    return path() != "avx2" and _runs_vector_popcount()
+
+
+@cache
+def _runs_vector_popcount() -> bool:
+    return bool(call("runs_vector_popcount"))
+
+
 def call(function: str, *arguments: NDArray[np.generic] | int) -> int:
     """ctypes lets other threads run meanwhile."""
     converted = [

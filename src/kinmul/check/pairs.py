@@ -4,6 +4,7 @@ It need not pass the same pairs as the maker's screen. Each passes all that reac
 """
 
 from collections.abc import Sequence
+from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
@@ -13,6 +14,7 @@ from kinmul.check.codings import ALLELES, Coding
 
 _SCALE = 1 << 20
 _ROWS = 32  # that are taken together, so that they stay in the cache
+_USUAL_ROOM = 1 << 14  # for a tile's candidates. If there are more, it is searched again
 
 
 def candidates(
@@ -34,22 +36,22 @@ def candidates(
     # Each missing call of one sample takes at most the largest square out of the other's Σ a².
     squares = np.array(coding) ** 2
     own = [side @ squares - squares.max() * (markers - side[:, :3].sum(axis=1)) for side in counts]
-    entries, halves = entries[: len(own[0]), : len(own[1])], (own[1] // 2).astype(np.int32)
-    found = [np.empty((0, 2), np.intp)]
-    step = max(_ROWS, (1 << 16) // len(halves))
-    best = np.concatenate(
-        [(entries[top : top + step] - halves).max(axis=1) for top in range(0, len(entries), step)]
-    )
-    hopeful = np.flatnonzero(own[0] - 2 * best.astype(np.int64) <= allowed[0])
-    for rows in np.split(hopeful, range(step, len(hopeful), step)):
-        bars = ((own[0][rows] - allowed[0][rows]) // 2).astype(np.int32)
-        places = np.flatnonzero(entries[rows] - halves >= bars[:, None])
-        row, column = rows[places // len(halves)], places % len(halves)
-        distance = own[0][row] + own[1][column] - entries[row, column] * np.int64(2)
-        found.append(
-            np.column_stack([row, column])[(distance <= allowed[0][row]) & (distance <= allowed[1][column])]
-        )
-    return np.concatenate(found)
+    entries = entries[: len(own[0]), : len(own[1])]
+    if library.path() == "numpy" or entries.dtype != np.int32 or entries.strides[1] != 4:
+        found = [np.empty((0, 2), np.intp)]
+        for top in range(0, len(entries), _ROWS):
+            rows = slice(top, top + _ROWS)
+            distance = own[0][rows, None] + own[1] - entries[rows] * np.int64(2)
+            found.append(
+                np.argwhere(distance <= np.minimum(allowed[0][rows, None], allowed[1])) + np.array([top, 0])
+            )
+        return np.concatenate(found)
+    sides = [np.array(each, np.int64) for each in zip(own, allowed, strict=True)]
+    search = partial(library.call, "list_near", entries, entries.strides[0] // 4, *entries.shape, *sides)
+    count = search(pairs := np.empty((_USUAL_ROOM, 2), np.int64), _USUAL_ROOM)
+    if count > _USUAL_ROOM:
+        search(pairs := np.empty((count, 2), np.int64), count)
+    return pairs[:count]
 
 
 def recount(sides: Sequence[Sequence[NDArray[np.uint8]]], pairs: NDArray[np.intp]) -> NDArray[np.int64]:
@@ -67,7 +69,7 @@ def recount(sides: Sequence[Sequence[NDArray[np.uint8]]], pairs: NDArray[np.intp
     else:
         order = np.argsort(pairs[:, 1] // _ROWS, kind="stable")
         starts = [sums.row_starts(side)[chosen] for side, chosen in zip(sides, pairs[order].T, strict=True)]
-        wide = library.path() != "avx2" and library.call("runs_vector_popcount")
+        wide = library.counts_wide()
         library.call(
             "tally_pairs_wide" if wide else "tally_pairs", *starts, order, len(pairs), width, tallies
         )
@@ -86,7 +88,7 @@ def multiply(sides: Sequence[Sequence[NDArray[np.uint8]]], pairs: NDArray[np.int
             entries[at] = ALLELES @ _table(first[row], second[column]) @ ALLELES
     else:
         starts = [sums.row_starts(side)[chosen] for side, chosen in zip(sides, pairs.T, strict=True)]
-        wide = library.path() != "avx2" and library.call("runs_vector_popcount")
+        wide = library.counts_wide()
         library.call("multiply_pairs_wide" if wide else "multiply_pairs", *starts, len(pairs), width, entries)
     return entries
 

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from kinmul.check.codings import EACH_GENOTYPE, Coding
 from kinmul.check.freivalds import TRIALS, Sketch
-from kinmul.check.library import call, path
+from kinmul.check.library import call, counts_wide, path
 
 MOST_ROWS = ((1 << 31) - 1) // (2 * 255)  # whose weighted sums fit 32 bits
 _CELL = 16  # as in c/sums.c, which writes whole cells
@@ -75,7 +75,10 @@ class Sums:
 
 def row_starts(parts: Sequence[NDArray[np.uint8]]) -> NDArray[np.int64]:
     """The address of each row of these contiguous arrays."""
-    return np.concatenate([part.ctypes.data + part.shape[1] * np.arange(len(part)) for part in parts])
+    firsts, widths, heights = np.array([(part.ctypes.data, *part.shape[::-1]) for part in parts], np.int64).T
+    above = np.cumsum(heights) - heights  # an `arange` for each part would give up Python's lock each time
+    steps = np.repeat(widths, heights) * np.arange(heights.sum())
+    return np.asarray(np.repeat(firsts - above * widths, heights) + steps, np.int64)
 
 
 def count_codes(packed: NDArray[np.uint8]) -> NDArray[np.int64]:
@@ -87,7 +90,7 @@ def count_codes(packed: NDArray[np.uint8]) -> NDArray[np.int64]:
             bits[:, column] = np.bitwise_count(chosen).sum(axis=1)
     else:
         call(
-            "count_bits_wide" if path() != "avx2" and call("runs_vector_popcount") else "count_bits",
+            "count_bits_wide" if counts_wide() else "count_bits",
             packed,
             *packed.shape,
             bits,

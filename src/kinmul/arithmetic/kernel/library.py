@@ -58,12 +58,7 @@ class AddressedRows:
         self.width = (markers + 3) // 4
         self._zeros = np.full(self.width, 0xFF, np.uint8)
         self._copies: list[Packed] = []
-        segments = [self._segment(part) for block in blocks for part in block]
-        firsts, strides, counts = np.array(segments, np.int64).reshape(-1, 3).T
-        tops = np.cumsum(counts) - counts
-        rows = np.repeat(firsts - tops * strides, counts) + np.repeat(strides, counts) * np.arange(
-            counts.sum()
-        )
+        rows = row_addresses([self._segment(part) for block in blocks for part in block])
         across = rows.reshape(len(blocks), -1).T.ravel()
         self._table = np.concatenate([across, np.full(_OVERREAD, address(self._zeros))])
 
@@ -83,6 +78,13 @@ class AddressedRows:
             part = np.ascontiguousarray(part)
             self._copies.append(part)
         return address(part), part.strides[0], len(part)
+
+
+def row_addresses(segments: Sequence[tuple[int, int, int]]) -> NDArray[np.int64]:
+    """Each segment is its first row's address, its stride, and its number of rows."""
+    firsts, strides, counts = np.array(segments, np.int64).reshape(-1, 3).T
+    tops = np.cumsum(counts) - counts
+    return np.repeat(firsts - tops * strides, counts) + np.repeat(strides, counts) * np.arange(counts.sum())
 
 
 def padded(limbs: NDArray[np.integer]) -> NDArray[np.uint8]:

@@ -152,7 +152,7 @@ def _starts(rows: Rows, width: int) -> NDArray[np.int64]:
     parts = _unpadded(rows)
     if any(part.shape[1] != width or (width > 1 and part.strides[1] != 1) for part in parts):
         raise ValueError(f"each row must be {width} packed bytes in one piece")
-    return np.concatenate([library.address(part) + part.strides[0] * np.arange(len(part)) for part in parts])
+    return library.row_addresses([(library.address(part), part.strides[0], len(part)) for part in parts])
 
 
 def _count_in_numpy(left: Rows, right: Rows, pairs: NDArray[np.intp], stop: Stop) -> NDArray[np.int32]:

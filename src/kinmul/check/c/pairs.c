@@ -144,5 +144,26 @@ void add_allowances(const uint8_t *const *rows, int64_t height, const int64_t *t
     }
 }
 
+/* Lists, in order and as far as there is room, the pairs whose distance both samples allow. It returns how many
+ * there are. A side has each sample's share of the distance, and then the distance that each allows. */
+__attribute__((target("avx2"))) int list_near(const int32_t *entries, int64_t stride, int64_t height,
+                                              int64_t width, const int64_t *down, const int64_t *across,
+                                              int64_t (*found)[2], int64_t room) {
+    int count = 0;
+    for (int64_t row = 0; row < height; row++, entries += stride)
+        for (int64_t left = 0, end; left < width; left = end) {
+            end = left + 128 < width ? left + 128 : width;
+            int64_t slack = down[height + row] - down[row], all_far = -1; /* negative if the row allows none */
+            for (int64_t column = left; column < end; column++)
+                all_far &= slack - across[column] + 2 * (int64_t)entries[column];
+            for (int64_t column = left; all_far >= 0 && column < end; column++) {
+                int64_t distance = down[row] + across[column] - 2 * (int64_t)entries[column];
+                if (distance <= down[height + row] && distance <= across[width + column] && count++ < room)
+                    found[count - 1][0] = row, found[count - 1][1] = column;
+            }
+        }
+    return count;
+}
+
 int runs_vector_popcount(void) { return !!__builtin_cpu_supports("avx512vpopcntdq"); }
 #endif

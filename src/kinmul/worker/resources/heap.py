@@ -7,7 +7,7 @@ import ctypes
 import mmap
 from pathlib import Path
 
-from kinmul.config import MIB
+from kinmul.config import GIB, MIB
 
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
 _LIBC = ctypes.CDLL(None)
@@ -23,7 +23,7 @@ class Heap:
         self._tight_bytes = _resident_bytes() + TIGHT * memory_bytes
         if mallopt := getattr(_LIBC, "mallopt", None):
             mallopt(_M_MMAP_THRESHOLD, min(32 * MIB, max(3 * MIB, memory_bytes // 64)))
-            mallopt(_M_TRIM_THRESHOLD, min(96 * MIB, memory_bytes // 20))
+            mallopt(_M_TRIM_THRESHOLD, min(GIB, memory_bytes // 20))
 
     def trim(self) -> None:
         """By itself glibc gives back only the heap's end, and never the holes between cached chunks."""

@@ -29,6 +29,7 @@ from kinmul.worker.tasks.context import ANY_JOB, Awaited, JobContext, SketchKey
 from kinmul.worker.tasks.preparing import Need
 
 CHUNKS_AT_ONCE = 8
+SAMPLED_CHUNKS_AT_ONCE = 32  # such a check has room for a whole band, and work for each marker in each step
 DRAWN: tuple[
     Coding, ...
 ] = ()  # in place of a view's codings: those of the sampled screen, at the drawn markers
@@ -413,8 +414,9 @@ async def read(
         joined = await equipment.inputs.load_span(source, indices, markers, effort, equipment.tile_threads)
         yield chunking.cut_joined(span, joined)
         return
-    for start in range(0, len(indices), CHUNKS_AT_ONCE):
-        loaded = await equipment.inputs.load(source, indices[start : start + CHUNKS_AT_ONCE], effort)
+    at_once = SAMPLED_CHUNKS_AT_ONCE if context.plan.sampling else CHUNKS_AT_ONCE
+    for start in range(0, len(indices), at_once):
+        loaded = await equipment.inputs.load(source, indices[start : start + at_once], effort)
         await equipment.tile_threads.run(effort, partial(equipment.inputs.verify, source, loaded))
         yield chunking.cut(span, loaded)
 
