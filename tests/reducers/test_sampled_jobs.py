@@ -1,13 +1,18 @@
 """A job with a sampled screen gives the bytes of one with a full screen, whatever happens to it."""
 
 import secrets
+import subprocess
 from functools import cache
 
+import bed_reader
 import numpy as np
 import pytest
 
 import kinmul
+from kinmul.analyses.kinship import PAIR
 from kinmul.protocol.models import Submission
+from tests import needs
+from tests.cli.test_kinship import read_kin0
 from tests.client.support import erase
 from tests.cluster import running, wait_until
 from tests.matrices import product
@@ -57,6 +62,21 @@ def expected(cluster):
     job = client.kinship(client.upload(calls(), missing="pairwise"), screen="full", **OPTIONS)
     assert "screen" not in job.result(200).provenance and len(job.result().read()) > 150 * 149 // 2 + 70
     return records(job)
+
+
+@needs.program("plink2")
+def test_what_all_these_jobs_must_give_is_what_plink2_gives(expected, tmp_path):
+    bed_reader.to_bed(
+        tmp_path / "a.bed", np.where(calls() < 0, np.int8(-127), calls()), {"chromosome": ["1"] * MARKERS}
+    )
+    words = (
+        f"plink2 --bfile a --make-king-table counts --king-table-filter {MINIMUM} --threads 2 --memory 700"
+    )
+    for options in "--out first", "--king-table-subset first.kin0":  # the first NSNP may be one too high
+        subprocess.run(f"{words} {options}".split(), cwd=tmp_path, check=True, capture_output=True)
+    theirs = {pair: row[:3] for pair, row in read_kin0(tmp_path / "plink2.kin0", frozenset).items()}
+    ours = np.frombuffer(expected, PAIR).tolist()
+    assert {frozenset(f"iid{row + 1}" for row in each[:2]): each[2:5] for each in ours} == theirs
 
 
 def seeds(job):
