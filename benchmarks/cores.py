@@ -16,8 +16,12 @@ from functools import partial
 from subprocess import PIPE
 from typing import Any
 
+import numpy as np
+
+import kinmul
 from benchmarks import service
 from benchmarks.commands import CORES
+from benchmarks.inputs import write_bed
 from benchmarks.service import Cluster
 from benchmarks.until_read import TWINS, block_reader, connect, cpu_s, genotypes, processes
 
@@ -92,7 +96,21 @@ def pairs(client: Any, samples: int, markers: int, minimum: float = 0.0442) -> J
     return partial(client.kinship, cohort, min=minimum, missing="pairwise", reuse=False), test
 
 
-CASES = {"table": table, "pairs": pairs, "close": partial(pairs, minimum=0.177)}
+def components(client: Any, samples: int, markers: int) -> Job:
+    with service.folder() as folder:
+        write_bed(folder / "a.bed", samples, markers, missing=0.01, drift=40)
+        cohort = client.upload(folder / "a.bed", missing="pairwise")
+
+    def test(found: Any) -> None:
+        """The first two components are all but the same within each of the three populations."""
+        scores, populations = found.scores[:, :2], np.arange(samples) // 100 % 3
+        assert all((scores[populations == each].std(0) < scores.std(0) / 10).all() for each in range(3))
+
+    compute = partial(kinmul.pca, cohort, client=client, missing="pairwise", reuse=False)
+    return lambda: client.job(compute().outline.job), test
+
+
+CASES = {"pca": components, "table": table, "pairs": pairs, "close": partial(pairs, minimum=0.177)}
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(prog="python -m benchmarks.cores", description=__doc__)

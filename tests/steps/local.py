@@ -80,7 +80,7 @@ def whole_matrix(packed, frequencies):
     [(_, tiles)], terms = symmetric.divide(len(packed), 1), pair_counts.terms_of(frequencies.tobytes())
     part = symmetric.Part(tiles, partial(np.empty, dtype=np.uint8))
     for nth, tile in enumerate(tiles):
-        bands = [packed[band * symmetric.TILE :][: symmetric.TILE] for band in tile]
+        bands = [[packed[band * symmetric.TILE :][: symmetric.TILE]] for band in tile]
         totals = pair_counts.sums(*bands, terms), pair_counts.counts(*bands, len(terms))
         part.put(nth, pair_counts.relationships(*totals))
     return part

@@ -184,6 +184,28 @@ async def test_twins_sum_half_of_their_tiles_each(workers, patient, monkeypatch,
     assert workers.summed == dict.fromkeys(["w2", "w3", "w4", "w5"], 3 * slabs)
 
 
+async def test_a_bands_sketch_serves_until_a_check_fails(workers, monkeypatch):
+    drawn, fresh_weights = [], making.freivalds.fresh_weights
+    monkeypatch.setattr(
+        making.freivalds, "fresh_weights", lambda rows: drawn.append(rows) or fresh_weights(rows)
+    )
+    equipment, frequencies = workers.equipment("w2"), np.full(CALLS.shape[1], 0.25, "<f4").tobytes()
+    maker, honest = making.Maker(equipment, Keep("j", 0, None, 0, None), {}, None), workers.equipment("w3")
+    workers.drills["w4"].name = "miscompute"
+
+    async def check(twin, *bands):
+        samples = tuple(np.arange(100 * band, 100 * band + 100, dtype="<i4").tobytes() for band in bands)
+        await maker._checked(
+            partial(making.sum_pairs, twin), SumPairs("j", 0, PLAN.a, samples, 0, frequencies)
+        )
+        return len(drawn)
+
+    assert [await check(honest, *bands) for bands in ((0, 0), (0, 1), (1, 1), (0, 1))] == [2, 3, 4, 4]
+    with pytest.raises(Unavailable, match="fail the check"):
+        await check(workers.equipment("w4"), 0, 1)
+    assert await check(honest, 0, 1) == 6
+
+
 async def test_a_matrix_may_have_fewer_tiles_than_the_crew_has_twins(workers, patient):
     """It has if many training samples turn out to have no call."""
     assert not (await workers.lead(parts_each=TILES)).repeated

@@ -15,6 +15,7 @@ from kinmul.planning.memory import MemoryBudget
 from kinmul.protocol.steps import Ask, Crew, Fetch, Lead, MakeSketch, Slice
 from kinmul.protocol.tasks import Address
 from kinmul.worker.drills import Drill
+from kinmul.worker.inputs.cache import Recent
 from kinmul.worker.inputs.rows import Input
 from kinmul.worker.resources.turns import Demand, Gate, Threads
 from kinmul.worker.steps import asking, checking, leading, spreading
@@ -69,7 +70,13 @@ class Pool:
         threads = {"product_threads": self.threads, "tile_threads": self.threads, "product_gate": Gate(1)}
         budget = MemoryBudget(1 << 30, threads=1)
         return SimpleNamespace(
-            name=name, drill=drill, inputs=Chunks(drill), demand=Demand(1), budget=budget, **threads
+            name=name,
+            drill=drill,
+            inputs=Chunks(drill),
+            demand=Demand(1),
+            budget=budget,
+            sketches=Recent(1 << 30),
+            **threads,
         )
 
     async def call(self, peer, wish):

@@ -17,7 +17,7 @@ from kinmul.analyses.steps.interface import Genotypes, Read, Steps
 from kinmul.analyses.steps.standardised import Standardised, planes_of
 from kinmul.arithmetic import kernel
 from kinmul.arithmetic.coding.encode import raw_product
-from kinmul.arithmetic.kernel.operand import CALLED, Packed
+from kinmul.arithmetic.kernel.operand import CALLED, Packed, Rows
 from kinmul.arithmetic.thin import dense
 from kinmul.arithmetic.thin.dense import Matrix, Vectors
 from kinmul.arithmetic.thin.step import Step, scale_for
@@ -39,13 +39,13 @@ def terms_of(frequencies: bytes) -> NDArray[np.int64]:
 
 
 def sums(
-    left: Packed, right: Packed, terms: NDArray[np.int64], stop: kernel.Stop | None = None
+    left: Rows, right: Rows, terms: NDArray[np.int64], stop: kernel.Stop | None = None
 ) -> NDArray[np.int64]:
-    return kernel.sum_terms([left], [[right]], [terms], stop)
+    return kernel.sum_terms(left, [right], [terms], stop)
 
 
-def counts(left: Packed, right: Packed, markers: int, stop: kernel.Stop | None = None) -> NDArray[np.int32]:
-    return raw_product([left], [right], (CALLED, CALLED), markers, stop)
+def counts(left: Rows, right: Rows, markers: int, stop: kernel.Stop | None = None) -> NDArray[np.int32]:
+    return raw_product(left, right, (CALLED, CALLED), markers, stop)
 
 
 def relationships(summed: NDArray[np.int64], counted: NDArray[np.int64]) -> Matrix:
@@ -89,7 +89,7 @@ def correction(samples: NDArray[np.intp], values: Matrix, rates: Matrix) -> Step
     tiles = list(itertools.combinations_with_replacement(bands, 2))
 
     def add(terms: NDArray[np.int64], tile: tuple[slice, slice], packed: Packed) -> None:
-        left, right = (packed[band] for band in tile)
+        left, right = ([packed[band]] for band in tile)
         summed[tile] += sums(left, right, terms)
         counted[tile] += counts(left, right, len(terms))
 

@@ -5,10 +5,12 @@ Freivalds' test. So the pool sums each pair once, and a keeper's part is right i
 """
 
 import asyncio
+import itertools
 import math
+import secrets
 import time
 from collections import Counter
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 
 import numpy as np
@@ -16,8 +18,10 @@ from numpy.typing import NDArray
 
 from kinmul.analyses.steps import pair_counts
 from kinmul.arithmetic.kernel import Packed, Stop
+from kinmul.arithmetic.kernel.operand import height
 from kinmul.arithmetic.thin.symmetric import TILE, VECTORS, Part
 from kinmul.check import codings, freivalds, sums, terms
+from kinmul.data.chunks import digest
 from kinmul.errors import Unavailable
 from kinmul.protocol.steps import AskKeeper, Keep, SumPairs
 from kinmul.worker.resources.turns import Effort
@@ -25,7 +29,7 @@ from kinmul.worker.steps import reading
 from kinmul.worker.steps.links import Reply
 from kinmul.worker.steps.racing import all_of, helped_or_own
 from kinmul.worker.steps.shares import THREAD_ENTRIES, on_a_core, on_cores
-from kinmul.worker.tasks.context import Equipment
+from kinmul.worker.tasks.context import Equipment, LimbKey
 
 # A twin may take LATE times as long for a tile as this keeper does on average. Once it has held this keeper
 # up by LATE_S beyond that, the keeper does without it.
@@ -33,6 +37,7 @@ LATE, LATE_S = 2, 2.0
 # A tile takes so much for the sums, and for rows and sketches at each marker.
 TILE_BYTES, MARKER_BYTES = 6 << 20, 300
 
+Band = list[Packed]  # its rows, in parts
 Summer = Callable[[SumPairs], Awaitable[Reply]]
 
 
@@ -65,6 +70,7 @@ class Maker:
         # For each summer that still takes part, the seconds by which it has held this keeper up.
         self._behind_s = dict.fromkeys(summers, 0.0)
         self._effort = Effort(wish.rank)
+        self._weights_name = secrets.token_hex(8)  # under which the checks' sketches are kept
 
     async def make(self, allocate: Callable[[int], NDArray[np.uint8]]) -> tuple[Part, Reply]:
         """The part, and a reply that says in decimal how many seconds it took."""
@@ -157,10 +163,27 @@ class Maker:
 
     async def _checked(self, twin: Summer, wish: SumPairs) -> NDArray[np.int64]:
         found = _entries(await twin(wish), wish)
-        checking = partial(_passes, found, wish, *await _rows(self._equipment, wish))
+        checking = partial(self._passes, found, wish, await _rows(self._equipment, wish))
         if not await on_a_core(self._equipment, lambda _: checking(), self._effort):
+            self._weights_name = secrets.token_hex(8)  # the failure says something about the former ones
             raise Unavailable("the sums of a keeper's twin fail the check")
         return found
+
+    def _passes(self, found: NDArray[np.int64], wish: SumPairs, bands: Sequence[Band]) -> bool:
+        """One sketch of a band serves all its tiles on one side. `tasks/sketching.py` says why it may."""
+
+        def sketch(side: int, rows: Band) -> freivalds.Sketch:
+            key = LimbKey(wish.job, self._weights_name, f"{side} {wish.markers} {digest(wish.samples[side])}")
+            if not isinstance(known := self._equipment.sketches.get(key), freivalds.Sketch):
+                weights = freivalds.fresh_weights(height(rows))
+                weighted = sums.Sums(weights, codings.EACH_GENOTYPE, len(wish.markers))
+                weighted.add(0, rows)
+                self._equipment.sketches.put(key, known := weighted.sketch(), known.sums.nbytes)
+            return known
+
+        left, right = itertools.starmap(sketch, enumerate(bands))
+        expected = partial(terms.expected_of_wide, terms=_terms(wish).transpose(1, 2, 0))
+        return freivalds.passes(found, left, right, expected)
 
 
 async def sum_pairs(equipment: Equipment, wish: SumPairs) -> Reply:
@@ -181,11 +204,17 @@ async def multiply(equipment: Equipment, part: Part, ask: AskKeeper) -> Reply:
     return Reply.of(equipment.drill.product(total).tobytes(), effort.cpu_s)
 
 
-async def _rows(equipment: Equipment, wish: SumPairs) -> list[Packed]:
-    bands, effort = (np.frombuffer(each, "<i4") for each in wish.samples), Effort(wish.rank)
-    return await asyncio.gather(
-        *(reading.chosen(equipment, wish.cohort, band, wish.markers, effort) for band in bands)
-    )
+async def _rows(equipment: Equipment, wish: SumPairs) -> list[Band]:
+    """Whole rows in one run are used where they lie. Others are copied, so that their chunks are not held."""
+    cohort, effort = wish.cohort, Effort(wish.rank)
+
+    async def band(samples: NDArray[np.int32]) -> Band:
+        run = range(int(samples[0]), int(samples[0]) + len(samples))
+        if len(wish.markers) == cohort.markers and (np.diff(samples) == 1).all():
+            return await reading.read(equipment, cohort, run, effort)
+        return [await reading.chosen(equipment, cohort, samples, wish.markers, effort)]
+
+    return await asyncio.gather(*(band(np.frombuffer(each, "<i4")) for each in wish.samples))
 
 
 def _terms(wish: SumPairs) -> NDArray[np.int64]:
@@ -196,27 +225,16 @@ def _entries(reply: Reply, wish: SumPairs) -> NDArray[np.int64]:
     return np.frombuffer(reply.body, "<i8").reshape([len(each) // 4 for each in wish.samples])
 
 
-def _passes(found: NDArray[np.int64], wish: SumPairs, *bands: Packed) -> bool:
-    def sketch(rows: Packed) -> freivalds.Sketch:
-        weighted = sums.Sums(freivalds.fresh_weights(len(rows)), codings.EACH_GENOTYPE, len(wish.markers))
-        weighted.add(0, [rows])
-        return weighted.sketch()
-
-    left, right = map(sketch, bands)
-    expected = partial(terms.expected_of_wide, terms=_terms(wish).transpose(1, 2, 0))
-    return freivalds.passes(found, left, right, expected)
-
-
 def _add(
     totals: NDArray[np.int64],
     found: NDArray[np.int64],
     wish: SumPairs,
-    left: Packed,
-    right: Packed,
+    left: Band,
+    right: Band,
     stop: Stop,
 ) -> None:
-    totals[0, : len(left), : len(right)] += found
-    totals[1, : len(left), : len(right)] += pair_counts.counts(left, right, len(wish.markers), stop)
+    totals[0, : height(left), : height(right)] += found
+    totals[1, : height(left), : height(right)] += pair_counts.counts(left, right, len(wish.markers), stop)
 
 
 def _divide(part: Part, nth: int, totals: NDArray[np.int64]) -> None:
