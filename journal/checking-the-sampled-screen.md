@@ -25,7 +25,7 @@ proof and its rounding, the workers' check, and the screen of `kinmul verify`. T
 | The codes that fill up a row | They are never drawn, and a missing call's margin may be negative. So they must add nothing to B, and they do not. |
 | The pilot | It may choose the table in any way, since the draw that counts is made afterwards. No choice looks at the seeds. |
 | Fallbacks | Whether a tile is crowded depends on the draw, but a fallback only keeps more. |
-| Appends and repairs | Each pair of an answer is decided by one draw. A repair uses the stored one, and so loses the same pairs or none. |
+| Appends and repairs | Each pair of an answer is decided by one draw. A repair uses the job's stored draw, and must come to the stored entries. |
 | The union bound | If R pairs are truly kept, any is lost with a probability of at most R·2⁻⁹⁰. The chance that a job both loses a pair and reports under 2²⁰ is at most 2⁻⁷⁰ for every R. That is a joint probability, and not one given the reported number. |
 
 The bound rests on one assumption that the proof does not name. The draw is BLAKE3's output for the seeds and both cohorts' digests, so it is as independent as that
@@ -42,6 +42,7 @@ A faulty maker is still caught only by Freivalds' test, which a wrong tile passe
   with any other is still under −2²⁷. So the sum of two fits 32 bits, and no pair is lost.
 
 `tests/check/test_sampled.py` holds both sides against the rule in exact fractions. It also gives every pair the least P that the rule keeps.
+We also ran 3,163 random cases once, of 1 to 23,000 markers, with inbred and uncalled samples and minima that a pair reaches exactly. None of the three screens lost any of 274,419 kept pairs.
 
 ## The workers' check
 
@@ -64,6 +65,7 @@ CPU milliseconds for 1,024² x 175,000 common markers, a quarter of them drawn. 
 | the recount of those | | 0.3 | |
 
 So a tile's check takes about 2 ms beside a product of 40, or 1.3 beside 12 at a minimum of 0.0884.
+In one whole job on 30,000 people, the check's library took 10% of the cluster's CPU and all checksums 3%, beside 39% for the products.
 
 **The screen needed no new C.** A packed tile already has a number for each row and each column, which is added to its entries. The checker adds each sample's share of the bar to those.
 A survivor is then simply a large entry, and the shares' part of sᵀ·C·r is known and is taken off.
@@ -118,3 +120,6 @@ CPU seconds for one block of 2,048² x 175,000, in one run on one core. Counting
 | rare variants, 1% to 5% missing | 45% | 22.8 | 18% | 9.1 |
 
 It gains more than the workers do, since it had five products where they had one, and now has three of a part of the markers. Nearly all that is left is BLAS.
+
+The whole command on 4,096 people with common variants, with eight threads of BLAS on the busy machine, twice in turn: `--screen full` took 49.3 and 49.9 s, and the default 14.7 and 19.1.
+At 0.0884 the default took 6.7 and 6.8 s. A third round was cut short by a time limit, and none ran on a quiet machine. With many cores the gain will be smaller, since the gathering has one thread.
