@@ -39,3 +39,51 @@ only its limit of 2 is applied to them. We have not found out how much of that i
 
 **Not covered:** kinship, relationship matrices, textbook codes, and workers of several cores. **Common variants miss those limits,** and are not in the test: the model does not know that they are slower, and the six jobs of
 `sizes-final-common` took 1.17 to 2.65 times their forecast.
+
+## Causes that are measured
+
+**The problem.** `status` blamed busy machines on an idle one. It took a thread's wall time beyond its CPU time for the machine's doing, and that was mostly the interpreter's lock.
+It also blamed fetching whenever workers had not yet finished a product, late workers whenever the first guess of a task's time was low, and a cause of half a second for a delay of a minute.
+
+**Now each worker measures what its unused cores wait for** (`worker/resources/usage.py`), in windows of a second and only while it has tasks. Linux counts for each thread how long it was ready
+without getting a core, which a wait for the lock is not. Ten times a second the worker also counts its tasks that wait for the disk, for genotypes or for a tile that has begun to come.
+A wait counts only as far as cores are unused. A cause that has passed is named only if it held for a third of the delay, and otherwise the job says that its forecast was too low.
+We rejected reading Linux's count around each step of a task, which would give up the lock twice more for each, and `/proc/pressure`, which is of the whole machine and not on every kernel.
+
+One run of each, 7,000² x 30,000 on four workers of one core, which took 0.5 to 0.7 s unharmed:
+
+| harm | seconds | what `status` blamed |
+| --- | --- | --- |
+| each sync of a tile takes 3 s | 25.4 | the disks, 93% of the time |
+| all workers are pinned to one core | 5.7 | busy machines, 79% |
+| links of 8 MB/s, before waits for tiles were measured | 4.4 | **the forecast, wrongly** |
+| the same afterwards, cold and warm | 3.5, 4.9 | tiles between workers, 85% and 83% |
+| links of 2 MB/s | 31.9 | a worker that had stopped answering, since its reports queued on the same link |
+
+A wait for genotypes was tested only with made-up counts. Time that a hypervisor steals is not seen, and neither are a decoder's waits for its replies.
+
+## Forecasts that learn
+
+`python -m benchmarks.forecasts` runs jobs of each kind on an idle pool. On a quiet machine of 32 cores, with the model alone and one run each, jobs took this many times their forecast:
+
+| samples x markers | kind | 2 workers | 6 | 32 |
+| --- | --- | --- | --- | --- |
+| 2,000 x 60,000 | tables and pairs | 1.3 to 1.7 | 0.6 to 1.5 | 0.5 to 0.8 |
+| | whole matrix; sparse | **3.0; 8.6** | 1.9; 1.8 | 1.4; 1.0 |
+| 10,000 x 60,000 | tables and pairs | 0.6 to 1.5 | 0.6 to 0.9 | 0.7 to 0.8 |
+| | whole matrix; sparse | **5.3** | **2.3**; 2.0 | 1.7; 0.9 |
+| 14,000 x 4,000 | tables and pairs | | 1.3 to **4.5** | 0.8 to 1.8 |
+| | whole matrix; sparse | | **14.6; 7.0** | **2.5**; 1.8 |
+| 30,000 x 60,000 | pairs, and tables with as many columns | 1.7 to **2.1** | 0.7 to 1.0 | 0.6 to 1.1 |
+| | tables of 500 columns, cold; warm | 0.9; **0.26** | **0.44; 0.18** | 0.7; **0.49** |
+| any of the first three | PCA | 1.2 | 0.9 to 1.0 | 0.6 to 2.0 |
+
+The first bold figures are too low a forecast, and the last row but one shows that a job was told its cold time even when its workers had its cohorts. The options:
+
+- *Fit the constants again.* That would change plans, and would be stale after the next change to the workers.
+- *Scale by the CPU that workers report.* It does not depend on other jobs, which was attractive. But the matrix of 14,000 on six workers took 6.2 times its CPU and 14.6 times its seconds: large workers leave cores idle on it.
+- *Scale by the seconds of similar jobs (chosen, `planning/calibration.py`).* A coordinator keeps the ratios of each kind's last 16 jobs, and weighs them by how alike the shapes are. It takes only jobs
+  for which no cause held for over a quarter of the time, so the forecast stays that of an idle pool. A job is told the warm time if one of the last 16 had its cohorts.
+  A relationship matrix starts from twice the model's time, which was chosen from the table above. Plans, ranks and size classes still go by the model alone.
+
+The ratios are not in the ledger, so a coordinator that restarts begins from the model again.

@@ -38,6 +38,8 @@ The first run of the new code still copied runs that were in order already, and 
 GEMMA's format costs 30% more CPU, on threads beside those that format the numbers. Its wall time was 2.6 s against 2.8. What a whole matrix takes is its dense tiles, ten at a time.
 The pairs gain from a review that counts degrees by number and no longer by name.
 
+From a running service, `kinmul fetch` of 37 million entries took 55 MiB more than of 10 million, where it had taken 986 more.
+
 **What it costs.** The first line is written only when the last tile has come, so on a slow link formatting no longer hides behind the download. The scratch file has 12 bytes for an entry of a table,
 20 for one of a matrix, and 28 to 36 for a pair. With k runs there are k² reads, which stay cheaper than the text up to about ten billion entries, by estimate.
 

@@ -10,6 +10,8 @@ The client also took every request for late, so it added a backup every ten seco
 **Fix.** A server now gives up only when the reader's system has acknowledged no byte for 30 s (`net/http.py`). Of two attempts at one bundle, the one that is
 behind withdraws after any second in which it was not twice as fast as the other (`Race` in `client/transport/transfer.py`). A backup still wins against a slow or frozen gateway.
 
+At 300 kB/s the table is now read after 114 s, and the link carries 1.07 times its bytes (one run).
+
 **Rejected.** A smaller slice would only move the threshold, since the system's buffers accept more only after a third of them has left.
 `TCP_USER_TIMEOUT` would be one call, but what it does about a closed window depends on the version of Linux. Sending no backup while bytes arrive would
 leave a reader with a slow gateway, although another is fast. Withdrawing only when the gap grows failed in simulation, where equal shares keep it constant: the link carried 1.8 times the table.

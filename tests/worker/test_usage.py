@@ -20,7 +20,7 @@ from tests.net.clock import in_simulated_time
         ({"computing": 4, "inputs": 9, "disk": 9}, 2, 0, Usage(working=0.5)),  # they wait for the interpreter
         ({"computing": 4}, 1, 3, Usage(working=0.25, starved=0.75)),
         ({"computing": 1, "inputs": 9}, 1, 0, Usage(working=0.25, inputs=0.75)),
-        ({"inputs": 1, "disk": 2}, 0, 0, Usage(inputs=0.25, disk=0.5)),
+        ({"inputs": 1, "disk": 2, "tiles": 5}, 0, 0, Usage(inputs=0.25, disk=0.5, tiles=0.25)),
     ],
 )
 @in_simulated_time
@@ -34,6 +34,7 @@ async def test_unused_cores_are_laid_to_what_was_measured(tasks, used, queued, e
     monkeypatch.setattr(asyncio, "to_thread", at_once)
     running = asyncio.create_task((meter := usage.UsageMeter(cores=4)).run())
     with contextlib.ExitStack() as stack:
+        stack.enter_context(meter.during("tiles", lambda: False))  # it has yet to be made
         for activity, count in tasks.items():
             for _ in range(count):
                 stack.enter_context(meter.during(activity))

@@ -195,12 +195,13 @@ class Load(Message, frozen=True):
 
 
 class Usage(Message, frozen=True):
-    """Shares of the recent time of a worker's cores. The last three are reasons why they went unused."""
+    """Shares of the recent time of a worker's cores. All but the first are reasons why they went unused."""
 
     working: float = 0
     starved: float = 0  # its threads were ready, and the system ran others
     inputs: float = 0  # its tasks waited for genotypes
     disk: float = 0  # or for their tiles to be written and synced
+    tiles: float = 0  # or for the rest of a tile that a peer had begun to send
 
 
 class Report(Message, frozen=True):

@@ -22,6 +22,7 @@ WAITS = {
     "starved": "its workers' machines have been busy, so that their cores ran other programs {} of the time",
     "inputs": "its workers have had to fetch their genotypes, and their cores waited for that {} of the time",
     "disk": "its workers' disks have been slow, and their cores waited for them {} of the time",
+    "tiles": "its tiles have been slow to pass between workers, whose cores waited for them {} of the time",
 }
 
 

@@ -138,4 +138,5 @@ async def _receive(context: JobContext, task: Check, claim: Claim, effort: Effor
             )
         with context.equipment.demand.working(effort.rank):
             await sketching.prepare(context, task.tile, effort, reducing.needs(context, task.tile))
-        return await asyncio.shield(arrival)
+        with context.equipment.meter.during("tiles", claim.settled.is_set):  # until then it is being made
+            return await asyncio.shield(arrival)
