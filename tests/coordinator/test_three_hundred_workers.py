@@ -20,12 +20,13 @@ pytestmark = [
 ]
 
 
-@pytest.fixture(scope="module")
-def service():
+@pytest.fixture(scope="module", params=[False, True], ids=["plain pieces", "tls"])
+def service(request):
     a, b = matrices.cohort(9000, 4000, 1), matrices.cohort(9100, 4000, 2)
     # So little memory that the job has many stripes, however fast the machine.
+    settings = {"worker.memory_bytes": 120 << 20}
     with running(
-        workers=300, worker_nodes=10, settings={"worker.memory_bytes": 120 << 20}, timeout_s=600
+        workers=300, worker_nodes=10, tls=request.param, settings=settings, timeout_s=600
     ) as cluster:
         client = cluster.connect()
         yield cluster, client, client.upload(a), client.upload(b), matrices.product(a, b)

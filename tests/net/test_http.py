@@ -15,6 +15,7 @@ import pytest
 
 from kinmul.errors import Unavailable
 from kinmul.net import certificates, http, tls
+from kinmul.net.bulk import BulkClient
 from kinmul.net.policy import Attempt, Unreachable
 from kinmul.protocol.replies import Tag, seal
 from kinmul.protocol.tasks import Address
@@ -28,6 +29,7 @@ LARGE = os.urandom(2_500_000)
 TAG = Tag("job", "plan", 1, 2, 3, 4, 5)
 
 either = pytest.mark.parametrize("config", [PLAIN, DEFAULT, ISSUED], ids=["plain", "self-issued", "issued"])
+both_clients = pytest.mark.parametrize("kind", [http.HttpClient, BulkClient], ids=["small", "bulk"])
 
 
 @contextlib.asynccontextmanager
@@ -41,8 +43,8 @@ async def serving(config, routes):
 
 
 @contextlib.asynccontextmanager
-async def asking(config, key="key"):
-    client = http.HttpClient(key, None if config is PLAIN else tls.pool_context(config))
+async def asking(config, key="key", kind=http.HttpClient):
+    client = kind(key, None if config is PLAIN else tls.pool_context(config))
     try:
         yield client
     finally:
@@ -59,36 +61,43 @@ async def until(condition):
             await asyncio.sleep(0.01)
 
 
-async def test_answers_that_cannot_have_a_body_end():
+@both_clients
+async def test_answers_that_cannot_have_a_body_end(kind):
     async def nothing(_):
         return http.Reply(204)
 
-    async with serving(DEFAULT, {("GET", "/"): nothing}) as port, asking(DEFAULT) as client:
+    async with serving(DEFAULT, {("GET", "/"): nothing}) as port, asking(DEFAULT, kind=kind) as client:
         assert [(await get(client, port)).status for _ in range(3)] == [204] * 3
 
 
 @either
-async def test_answers_of_any_size_find_their_requests(config):
+@both_clients
+async def test_answers_of_any_size_find_their_requests(config, kind):
     async def prefix(request):
         return http.Reply(200, memoryview(LARGE)[: int(request.match_info["size"])])
 
     sizes = [len(LARGE), 3, 0, http.SLICE, 100_000] * 8
-    async with serving(config, {("GET", "/{size}"): prefix}) as port, asking(config) as client:
+    async with serving(config, {("GET", "/{size}"): prefix}) as port, asking(config, kind=kind) as client:
         replies = await asyncio.gather(*(get(client, port, f"/{size}") for size in sizes))
     assert [reply.body == LARGE[:size] for reply, size in zip(replies, sizes, strict=True)] == [True] * 40
 
 
 @either
-async def test_nothing_is_served_without_the_key(config):
+@both_clients
+async def test_nothing_is_served_without_the_key(config, kind):
     served = []
-    async with serving(config, {("GET", "/"): served.append}) as port, asking(config, "guess") as client:
+    async with (
+        serving(config, {("GET", "/"): served.append}) as port,
+        asking(config, "guess", kind=kind) as client,
+    ):
         assert (await get(client, port)).status == 401
     assert not served
 
 
-async def test_whoever_hears_a_plain_request_does_not_learn_the_key():
+@both_clients
+async def test_whoever_hears_a_plain_request_does_not_learn_the_key(kind):
     with socket.create_server(("127.0.0.1", 0)) as impostor:
-        async with asking(PLAIN, "the pool's secret") as client:
+        async with asking(PLAIN, "the pool's secret", kind=kind) as client:
             request = asyncio.create_task(get(client, impostor.getsockname()[1], "/pieces/one"))
             with (await asyncio.to_thread(impostor.accept))[0] as connection:
                 overheard = await asyncio.to_thread(connection.recv, 10_000)
@@ -110,7 +119,8 @@ async def test_a_signature_opens_only_its_own_path():
             writer.close()
 
 
-async def test_with_tls_the_key_alone_is_not_enough():
+@both_clients
+async def test_with_tls_the_key_alone_is_not_enough(kind):
     served, stranger = (
         [],
         msgspec.structs.replace(DEFAULT, pool_tls=certificates.new_authority("stranger", [])),
@@ -118,7 +128,7 @@ async def test_with_tls_the_key_alone_is_not_enough():
     ours_trusted = msgspec.structs.replace(stranger.pool_tls, authority=ISSUED.pool_tls.authority)
     async with serving(ISSUED, {("GET", "/"): served.append}) as port:
         for config in (DEFAULT, stranger, msgspec.structs.replace(DEFAULT, pool_tls=ours_trusted)):
-            async with asking(config) as client:
+            async with asking(config, kind=kind) as client:
                 with pytest.raises(Unreachable):
                     await get(client, port)
     assert not served
@@ -137,7 +147,8 @@ async def test_a_handshake_takes_the_cheap_curve_whichever_the_caller_prefers(cu
             writer.close()
 
 
-async def test_both_ends_bound_the_requests_in_flight(monkeypatch):
+@both_clients
+async def test_both_ends_bound_the_requests_in_flight(monkeypatch, kind):
     monkeypatch.setattr(http, "MAX_SERVING", http.MAX_ASKING_ONE_PEER + 1)
     held, release = [], asyncio.Event()
 
@@ -146,7 +157,11 @@ async def test_both_ends_bound_the_requests_in_flight(monkeypatch):
         await release.wait()
         return http.Reply(200)
 
-    async with serving(DEFAULT, {("GET", "/"): hold}) as port, asking(DEFAULT) as one, asking(DEFAULT) as two:
+    async with (
+        serving(DEFAULT, {("GET", "/"): hold}) as port,
+        asking(DEFAULT, kind=kind) as one,
+        asking(DEFAULT, kind=kind) as two,
+    ):
         replies = asyncio.gather(*(get(one, port) for _ in range(100)), get(two, port))
         await until(lambda: len(held) == http.MAX_SERVING)
         assert (await get(two, port)).status == 503
@@ -220,14 +235,15 @@ uvloop.run(main(msgspec.json.decode(sys.stdin.readline(), type=Config)))
 
 
 @either
-async def test_a_thawed_server_does_not_work_through_abandoned_requests(config):
+@both_clients
+async def test_a_thawed_server_does_not_work_through_abandoned_requests(config, kind):
     plain = ["/"] * (config is PLAIN)
     with subprocess.Popen([sys.executable, "-c", COUNTER, *plain], stdin=-1, stdout=-1) as server:
         try:
             server.stdin.write(msgspec.json.encode(config) + b"\n")
             server.stdin.flush()
             port = int(server.stdout.readline())
-            async with asking(config) as client:
+            async with asking(config, kind=kind) as client:
                 await asyncio.gather(*(get(client, port, "/?hold=0.2") for _ in range(16)))
                 server.send_signal(signal.SIGSTOP)
                 os.waitpid(server.pid, os.WUNTRACED)

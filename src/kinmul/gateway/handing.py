@@ -14,7 +14,8 @@ from kinmul.data import chunks
 from kinmul.data.chunk_counts import Counts
 from kinmul.errors import Unavailable
 from kinmul.ledger.records.members import Members
-from kinmul.net import http, tls
+from kinmul.net import tls
+from kinmul.net.bulk import BulkClient
 from kinmul.net.policy import Attempt, Declined, Policy
 from kinmul.pool.spreading import Homes
 from kinmul.protocol.tasks import PROTOCOL, Confirm
@@ -31,7 +32,7 @@ class Keepers:
         ip = socket.gethostbyname(node.host)
         self._machine = node.name if ipaddress.ip_address(ip).is_loopback else ip  # as workers name theirs
         self._members = members
-        self._http = http.HttpClient(config.secrets.pool_key, tls.pool_context(config)).unbounded()
+        self._http = BulkClient(config.secrets.pool_key, tls.pool_context(config), bounded=False)
         # A frozen worker can hold up every chunk that is under way, and each of those needs a backup.
         self._policy = Policy("worker", min_delay_s=LATE_S, burst=AT_ONCE, in_flight=AT_ONCE)
         self._homes, self._counters = Homes(()), set[str]()

@@ -22,6 +22,7 @@ from kinmul.data.chunks import digest
 from kinmul.errors import Corrupt, Unavailable
 from kinmul.ledger.records.segments import Segments, StoredSegment
 from kinmul.net import http, tls
+from kinmul.net.bulk import BulkClient
 from kinmul.net.policy import Attempt, Declined, Policy
 from kinmul.protocol.segments import EMPTY_TILE
 from kinmul.store import keys
@@ -111,7 +112,7 @@ class Reader:
 
     def __init__(self, config: Config, segments: Segments, store: Store) -> None:
         self._segments, self._store = segments, store
-        self._workers = http.HttpClient(config.secrets.pool_key, tls.pool_context(config))
+        self._workers = BulkClient(config.secrets.pool_key, tls.pool_context(config))
         # A frozen holder can hold up every read that is under way, and each of those needs a backup.
         self._policy = Policy("holder", min_delay_s=LATE_S, burst=2 * AT_ONCE, in_flight=http.MAX_ASKING)
 

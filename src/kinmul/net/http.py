@@ -18,6 +18,7 @@ from yarl import URL
 
 from kinmul.net.listener import Listener
 from kinmul.net.policy import Attempt, Unreachable
+from kinmul.net.tls import PoolContext
 
 Bytes = bytes | bytearray | memoryview
 
@@ -26,7 +27,7 @@ MAX_ASKING, MAX_ASKING_ONE_PEER = 512, 16
 MAX_SERVING = 512  # a reply holds no copy of its body, so this many hold at most 512 slices in buffers
 SLICE = 1 << 20
 STALLED_S = 30.0  # a reader that takes no byte for this long loses its connection
-IDLE_S = 120.0  # a server keeps connections twice as long, so that it is the client that closes them
+IDLE_S = 120.0  # a server keeps connections twice as long, so that it is `HttpClient` that closes its own
 _TCP_INFO = struct.Struct("=B119xQ")  # of Linux: the connection's state, and the bytes acknowledged
 _ESTABLISHED = 1
 
@@ -179,14 +180,14 @@ class _AbortedOnClose(ResponseHandler):
 
 
 class HttpClient:
-    """Connections to the pool's workers, opened when first needed."""
+    """For small requests to the pool's workers, such as probes. Large bodies go by `bulk.BulkClient`."""
 
-    def __init__(self, key: str, tls: ssl.SSLContext | None, *, bounded: bool = True) -> None:
-        self._key, self._tls, self._bounded = key, tls, bounded
+    def __init__(self, key: str, tls: PoolContext | None, *, bounded: bool = True) -> None:
+        self.key, self.tls, self._bounded = key, tls, bounded
 
     def unbounded(self) -> "HttpClient":
         """With connections of its own, for a caller that bounds its requests itself."""
-        return HttpClient(self._key, self._tls, bounded=False)
+        return HttpClient(self.key, self.tls, bounded=False)
 
     @cached_property
     def _session(self) -> aiohttp.ClientSession:
@@ -194,13 +195,11 @@ class HttpClient:
             limit=MAX_ASKING * self._bounded,
             limit_per_host=MAX_ASKING_ONE_PEER * self._bounded,
             keepalive_timeout=IDLE_S,
-            ssl=self._tls or True,
+            ssl=self.tls or True,
         )
         protocol: type[ResponseHandler] = _AbortedOnClose
         connector._factory = partial(protocol, loop=asyncio.get_running_loop())  # aiohttp has no such option
-        return aiohttp.ClientSession(
-            connector=connector, cookie_jar=aiohttp.DummyCookieJar(), read_bufsize=SLICE
-        )
+        return aiohttp.ClientSession(connector=connector, cookie_jar=aiohttp.DummyCookieJar())
 
     async def request(
         self,
@@ -209,30 +208,19 @@ class HttpClient:
         target: str,
         body: Bytes | None = None,
         silence_s: float | None = None,
-        has_room: Callable[[int], bool] = lambda _: True,
     ) -> Reply:
         """One exchange with the attempt's endpoint, which is HOST:PORT. `target` must be quoted already.
 
-        Raises `Unreachable` if no answer comes, or if nothing arrives for `silence_s`. If `has_room` denies
-        the size of a 200's body, that is left unread, and the status is 507.
+        Raises `Unreachable` if no answer comes, or if nothing arrives for `silence_s`.
         """
-        url = URL(f"{'https' if self._tls else 'http'}://{attempt.endpoint}{target}", encoded=True)
-        headers = {"Authorization": signature(self._key, method, target)}
+        url = URL(f"{'https' if self.tls else 'http'}://{attempt.endpoint}{target}", encoded=True)
+        headers = {"Authorization": signature(self.key, method, target)}
         timeout = aiohttp.ClientTimeout(sock_connect=silence_s, sock_read=silence_s)
         try:
             async with self._session.request(
                 method, url, data=body, headers=headers, timeout=timeout, allow_redirects=False
             ) as response:
-                if response.status == HTTPStatus.OK and not has_room(response.content_length or 0):
-                    response.close()
-                    return Reply(HTTPStatus.INSUFFICIENT_STORAGE)
-                parts = []
-                async for part, _ in response.content.iter_chunks():
-                    parts.append(part)
-                    attempt.progress()
-                    if response.content.at_eof():  # aiohttp never ends the chunks of an answer without a body
-                        break
-                return Reply(response.status, b"".join(parts), response.headers)
+                return Reply(response.status, await response.read(), response.headers)
         except (aiohttp.ClientError, OSError) as error:
             raise Unreachable(str(error) or type(error).__name__) from error
 

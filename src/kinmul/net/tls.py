@@ -11,6 +11,10 @@ from kinmul import disks
 from kinmul.config import Config, Tls
 
 
+class PoolContext(ssl.SSLContext):
+    credentials: Tls  # that it was made from, for a library that has a TLS of its own
+
+
 def for_ray(config: Config, host: str = "127.0.0.1") -> Tls:
     """For Ray, the drivers and the workers."""
     return config.pool_tls or _self_issued(config.secrets.pool_key, host)
@@ -21,7 +25,7 @@ def for_store(config: Config, host: str = "127.0.0.1") -> Tls:
     return config.tls or _self_issued(f"store {config.secrets.store_secret_key}", host)
 
 
-def pool_context(config: Config, *, server: bool = False) -> ssl.SSLContext:
+def pool_context(config: Config, *, server: bool = False) -> PoolContext:
     """Trusts any worker, head or coordinator at any address: the pool's authority signs for nobody else."""
     return _mutual(ssl.PROTOCOL_TLS_SERVER if server else ssl.PROTOCOL_TLS_CLIENT, for_ray(config))
 
@@ -57,8 +61,9 @@ def _self_issued(secret: str, host: str) -> Tls:
     return from_secret(secret, host)
 
 
-def _mutual(side: ssl._SSLMethod, tls: Tls) -> ssl.SSLContext:
-    context = ssl.SSLContext(side)
+def _mutual(side: ssl._SSLMethod, tls: Tls) -> PoolContext:
+    context = PoolContext(side)
+    context.credentials = tls
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     # The curve of the certificates. A machine that prefers P-384 spends three times as much on a handshake.
     context.set_ecdh_curve("prime256v1")

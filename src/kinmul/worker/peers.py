@@ -32,6 +32,7 @@ from aiohttp import web
 from kinmul.config import Config
 from kinmul.errors import KinmulError, Unavailable
 from kinmul.net import http
+from kinmul.net.bulk import BulkClient
 from kinmul.net.policy import Attempt, Declined, Policy, Unreachable
 from kinmul.protocol import tasks
 from kinmul.protocol.replies import WHOLE, Piece, Tag
@@ -74,8 +75,8 @@ class StillComing(KinmulError):
 def plain_paths(config: Config) -> tuple[str, ...]:
     """In a cluster without an authority of its own, pieces alone travel without TLS.
 
-    The handshakes of a wide code's decoders would swamp one machine. A request for a piece is of no use once
-    that task has ended, and what comes back is checked. See journal/tls-between-all-nodes.md.
+    That halves the cost of their bytes. A request for a piece is of no use once that task has ended, and what
+    comes back is checked. See journal/tls-between-all-nodes.md.
     """
     return () if config.pool_tls else ("/pieces/",)
 
@@ -87,8 +88,8 @@ def endpoint(peer: Address) -> str:
 class Peers:
     """The other workers, as this one asks them."""
 
-    def __init__(self, client: http.HttpClient, for_pieces: http.HttpClient | None = None) -> None:
-        self._client = client
+    def __init__(self, client: http.HttpClient, *, plain_pieces: bool = False) -> None:
+        self._client, self._for_chunks = client, BulkClient(client.key, client.tls)
         self.down: frozenset[str] = frozenset()  # the names of those that answer no coordinator
         # One frozen peer can hold up every chunk on its way, so the bucket covers two tasks' transfers.
         # Fetches must not queue: two workers might each wait for a chunk that is in the other's queue.
@@ -102,8 +103,9 @@ class Peers:
         )
         self._offers = Policy("peer", min_delay_s=OFFER_S, in_flight=http.MAX_ASKING // 8)
         # These wait for products to end, so they must not take each other's places, or those of chunks.
-        self._waiting = client.unbounded()
-        self._for_pieces = for_pieces or self._waiting
+        self._waiting = BulkClient(client.key, client.tls, bounded=False)
+        self._for_pieces = BulkClient(client.key, None, bounded=False) if plain_pieces else self._waiting
+        self._for_probes = client.unbounded()
         # The bucket covers the 44 spare points of the largest code, 256 of 300.
         self.pieces = Policy(
             "peer", min_delay_s=0.05, burst=64, cool_down_s=COOL_DOWN_S, in_flight=MAX_PIECES
@@ -112,9 +114,8 @@ class Peers:
         self._coming = Policy("peer", min_delay_s=0.05, cool_down_s=COOL_DOWN_S, in_flight=MAX_PIECES)
 
     async def close(self) -> None:
-        await self._client.close()
-        await self._waiting.close()
-        await self._for_pieces.close()
+        for client in self._client, self._for_chunks, self._waiting, self._for_pieces, self._for_probes:
+            await client.close()
 
     def cool_down(self, peer: Address) -> None:
         for policy in (self.chunks, self.pieces):
@@ -128,7 +129,7 @@ class Peers:
     ) -> http.Bytes | None:
         """None while the peer is still fetching it. It says so at once, or with `wait` after `COMING_S`."""
         target = f"/chunks/{cohort}/{digest}{'?wait' * wait}"
-        reply = await self._client.request(attempt, "GET", target, None, silence_s)
+        reply = await self._for_chunks.request(attempt, "GET", target, None, silence_s)
         if reply.status not in (HTTPStatus.OK, HTTPStatus.ACCEPTED):
             raise Declined(f"HTTP {reply.status}")
         return reply.body if reply.status == HTTPStatus.OK else None
@@ -152,7 +153,7 @@ class Peers:
     async def probe(self, peer: Address) -> bool:
         """Whether it answers. This must not queue behind the chunks that are asked of it."""
         try:
-            await self._waiting.request(Attempt(endpoint(peer)), "GET", "/alive", None, PROBE_S)
+            await self._for_probes.request(Attempt(endpoint(peer)), "GET", "/alive", None, PROBE_S)
         except Unreachable:
             return False
         return True

@@ -362,9 +362,8 @@ def _equip(config: Config, site: Site) -> Equipment:
     threads, directory = threads_for(site.cores), site.directory
     budget, cores = MemoryBudget(config.worker.working_bytes, threads), Cores(threads)
     store, demand = Store(config, deadline_s=STORE_DEADLINE_S), Demand(threads)
-    key = config.secrets.pool_key
-    for_pieces = http.HttpClient(key, None).unbounded() if peers.plain_paths(config) else None
-    others = peers.Peers(http.HttpClient(key, tls.pool_context(config)), for_pieces)
+    client = http.HttpClient(config.secrets.pool_key, tls.pool_context(config))
+    others = peers.Peers(client, plain_pieces=bool(peers.plain_paths(config)))
     neighbours = partial(_caches_beside, directory, other_nodes=config.worker.share_cache)
     disk = DiskCache(directory / "cache", config.worker.cache_bytes, neighbours)
     return Equipment(

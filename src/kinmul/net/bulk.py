@@ -1,0 +1,116 @@
+"""The client for large bodies between nodes: chunks, pieces and segments.
+
+pyqwest shakes hands, decrypts and reads in threads of its own, without Python's lock. So the event loop goes
+on answering, even while a decoder opens hundreds of connections. It speaks to `http.HttpServer`, with the
+same certificates and signatures. Small requests are cheaper by `http.HttpClient`.
+See journal/cheap-bytes-between-workers.md.
+"""
+
+import asyncio
+import contextlib
+import io
+import os
+from collections import defaultdict
+from collections.abc import Callable, Mapping
+from http import HTTPStatus
+from typing import cast
+
+import pyqwest
+
+from kinmul.net import http
+from kinmul.net.policy import Attempt, Unreachable
+from kinmul.net.tls import PoolContext
+
+# pyqwest otherwise starts a thread for every core, in each of the hundreds of workers on a machine.
+os.environ.setdefault("TOKIO_WORKER_THREADS", "2")
+
+# Every certificate of the pool has this name. pyqwest always tests the name, so a peer is called by this one
+# at its own address. That is enough, since the pool's authority signs for no stranger.
+_ANY_NODE = "localhost"
+_MOST_RESERVED = 64 << 20  # for a reply, on the word of its header
+_FAILURES = OSError, ValueError, pyqwest.ReadError, pyqwest.WriteError, pyqwest.RemoteProtocolError
+
+
+class BulkClient:
+    """Connections to the pool's workers, opened when first needed.
+
+    Unless it is `bounded`, the caller must bound its requests itself.
+    """
+
+    def __init__(self, key: str, tls: PoolContext | None, *, bounded: bool = True) -> None:
+        def places(count: int) -> contextlib.AbstractAsyncContextManager[object]:
+            return asyncio.Semaphore(count) if bounded else contextlib.nullcontext()
+
+        self._key, self._credentials = key, tls.credentials if tls else None
+        self._transports: dict[str, pyqwest.HTTPTransport] = {}  # by host
+        self._places = places(http.MAX_ASKING)
+        self._places_at: dict[str, contextlib.AbstractAsyncContextManager[object]]  # by endpoint
+        self._places_at = defaultdict(lambda: places(http.MAX_ASKING_ONE_PEER))
+
+    async def request(
+        self,
+        attempt: Attempt,
+        method: str,
+        target: str,
+        body: http.Bytes | None = None,
+        silence_s: float | None = None,
+        has_room: Callable[[int], bool] = lambda _: True,
+    ) -> http.Reply:
+        """One exchange with the attempt's endpoint, which is IP:PORT. `target` must be quoted already.
+
+        Raises `Unreachable` if no answer comes, or if nothing arrives for `silence_s`. If `has_room` denies
+        the size of a 200's body, that is left unread, and the status is 507.
+        """
+        host, _, port = attempt.endpoint.rpartition(":")
+        url = f"{'https' if self._credentials else 'http'}://{_ANY_NODE}:{port}{target}"
+        headers = pyqwest.Headers([("Authorization", http.signature(self._key, method, target))])
+        request = pyqwest.Request(method, url, headers, None if body is None else bytes(body))
+        try:
+            async with (
+                self._places_at[attempt.endpoint],
+                self._places,
+                asyncio.timeout(silence_s) as silence,
+                await self._transport(host).execute(request) as response,
+            ):
+                size = int(response.headers.get("Content-Length", "0"))
+                if response.status == HTTPStatus.OK and not has_room(size):
+                    return http.Reply(HTTPStatus.INSUFFICIENT_STORAGE)
+                whole = io.BytesIO(bytes(min(size, _MOST_RESERVED)))  # it hands its value over without a copy
+                async for part in response.content:
+                    whole.write(part)
+                    attempt.progress()
+                    if silence_s is not None and not silence.expired():
+                        silence.reschedule(asyncio.get_running_loop().time() + silence_s)
+                whole.truncate()
+                return http.Reply(
+                    response.status, whole.getvalue(), cast(Mapping[str, str], response.headers)
+                )
+        except _FAILURES as error:
+            cause = str(error).rpartition("): ")[2]  # without the URL, whose host would mislead
+            raise Unreachable(cause or type(error).__name__) from error
+
+    async def close(self) -> None:
+        while self._transports:
+            await self._transports.popitem()[1].aclose()
+
+    def _transport(self, host: str) -> pyqwest.HTTPTransport:
+        if host not in self._transports:
+            own = self._credentials
+            self._transports[host] = pyqwest.HTTPTransport(
+                tls_ca_cert=own.authority.encode() if own else None,
+                tls_cert=own.certificate.encode() if own else None,
+                tls_key=own.key.encode() if own else None,
+                dns_overrides={_ANY_NODE: [host]},
+                use_system_dns=True,  # which is never asked, and has nothing to set up
+                proxy=pyqwest.Proxy("http://unused.invalid", no_proxy=_ANY_NODE),  # in place of HTTPS_PROXY
+                http_version=pyqwest.HTTPVersion.HTTP1,
+                connect_timeout=None,
+                pool_idle_timeout=None,  # the server closes them, so a frozen one is sent nothing more
+                pool_max_idle_per_host=http.MAX_ASKING,
+                follow_redirects=False,
+                enable_gzip=False,
+                enable_brotli=False,
+                enable_zstd=False,
+                enable_otel=False,
+            )
+        return self._transports[host]
