@@ -28,11 +28,12 @@ class Neighbours:
     @contextlib.contextmanager
     def fetching(self, digest: str) -> Iterator[None]:
         """The chunk should be in the cache when this ends."""
-        notice = Path(_notice(self._disk.directory, digest))
-        if self._disk.is_shared:
-            self._own.add(notice)
-            _touch(notice)
-            self._keep_looking()
+        if not self._disk.is_shared:
+            yield
+            return
+        self._own.add(notice := Path(_notice(self._disk.directory, digest)))
+        _touch(notice)
+        self._keep_looking()
         try:
             yield
         finally:
