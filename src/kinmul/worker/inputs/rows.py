@@ -104,7 +104,7 @@ class Inputs:
         self._neighbours = Neighbours(disk)
         self._fetcher = Fetcher(peers, store, lambda digest: self.homes.near(name, digest))
         self._drill = Drill()
-        self._threads = Threads(3, niceness=0)
+        self._threads = Threads(max(3, self._demand.cores), niceness=0)  # a read is mostly hashing
         self._transfers = Gate(TRANSFERS)
         self._arriving: dict[str, asyncio.Task[Chunk]] = {}
         self._reading = [threading.Lock() for _ in range(64)]  # by the digest's first digits

@@ -83,7 +83,7 @@ class Demand:
     """
 
     def __init__(self, cores: int) -> None:
-        self._cores = cores
+        self.cores = cores
         self._tasks: Counter[float] = Counter()
         self._waiting: dict[asyncio.Future[None], float] = {}
 
@@ -100,7 +100,7 @@ class Demand:
                     waiter.set_result(None)
 
     def holds_back(self, rank: float) -> bool:
-        return sum(count for other, count in self._tasks.items() if outranks(other, rank)) >= self._cores
+        return sum(count for other, count in self._tasks.items() if outranks(other, rank)) >= self.cores
 
     def passes_others(self, rank: float) -> bool:
         return any(outranks(rank, other) for other in self._tasks)
