@@ -26,13 +26,18 @@ def large(monkeypatch):
 @pytest.fixture
 def read_bytes(monkeypatch):
     """The size of each read of a .bed."""
-    sizes, read_rows = [], bed.read_rows
+    sizes, read_rows, load = [], bed.read_rows, bed_bands.Bands._load
 
     def counting(file, offsets, size):
         sizes.append(len(offsets) * size)
         return read_rows(file, offsets, size)
 
+    def loading(bands, top):
+        sizes.append((band := load(bands, top)).size)
+        return band
+
     monkeypatch.setattr(bed, "read_rows", counting)
+    monkeypatch.setattr(bed_bands.Bands, "_load", loading)
     return sizes
 
 

@@ -1,7 +1,7 @@
 """PLINK 1: .bed, .bim and .fam. The calls are already two bits each, so they are never widened."""
 
 from collections.abc import Generator
-from dataclasses import replace
+from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
 
@@ -36,8 +36,14 @@ def labelled(path: Path, people: People, markers: list[Marker]) -> Panel:
     return replace(people.with_slabs(slabs(with_calls=True)), unread=slabs(with_calls=False))
 
 
-def _read_samples(path: Path, offsets: NDArray[np.int64], top: int, samples: int) -> Packed:
-    return read_calls(path, offsets + top // 4, row_bytes(samples))
+@dataclass(frozen=True)
+class Rows:
+    """The `RowReader` of a .bed."""
+
+    path: Path
+
+    def __call__(self, offsets: NDArray[np.int64], top: int, samples: int) -> Packed:
+        return read_calls(self.path, offsets + top // 4, row_bytes(samples))
 
 
 def read_calls(path: Path, offsets: NDArray[np.int64], size: int) -> Packed:
@@ -73,7 +79,7 @@ def _slabs(
     width = row_bytes(samples)
     step, reader = (
         slab_markers(width) if with_calls else _UNREAD_STEP,
-        partial(_read_samples, path.absolute()),
+        Rows(path.absolute()),
     )
 
     def read_slab(start: int) -> Slab:

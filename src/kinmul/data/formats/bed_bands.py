@@ -5,23 +5,24 @@ being sent, and a band is dropped once all its rows have been taken. journal/rea
 race against the scratch file.
 """
 
+import os
 import threading
 import time
 import weakref
 from collections.abc import Iterable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
-from itertools import groupby
+from itertools import accumulate, groupby
 from pathlib import Path
+from typing import cast
 
 import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.arithmetic.kernel import Packed
 from kinmul.data.chunks import chunk_rows, row_bytes
-from kinmul.data.formats.bed import read_calls
+from kinmul.data.formats.bed import Rows, read_calls
 from kinmul.data.native import library
-from kinmul.data.packing import transpose
-from kinmul.data.panel import RowReader, Slab, Versions, slab_markers
+from kinmul.data.panel import RowReader, Slab, Versions, bad_file, slab_markers
 from kinmul.data.rows import transposed
 from kinmul.data.rows.transposed import Transposed
 from kinmul.data.threads import in_order, reserve, threads_for
@@ -34,7 +35,6 @@ SLOWEST_READ_S = 20e-6  # a read from the system's cache takes 1 µs, and one fr
 _PROBES = 256  # reads that are timed
 _UNDER_WAY_BYTES = 128 << 20  # the most that an upload's streams ask for at once
 _THREADS = 8  # which read 1 GB/s. More only compete for the file and the interpreter with those that send
-_STEP = 2048  # markers that one thread reads and turns at a time
 
 
 def suits(paths: Sequence[Path], samples: int, kept: int, *, read_once: bool) -> bool:
@@ -95,9 +95,15 @@ class Bands:
     ) -> None:
         """`places` say in which file each marker is, and at which byte. `kept` are the samples to read."""
         self._readers = [each for reader, offsets in places for each in [reader] * len(offsets)]
-        self._offsets = np.concatenate([offsets for _, offsets in places])
+        self._offsets = np.concatenate([offsets for _, offsets in places], dtype=np.int64)
+        names = [os.fsencode(cast(Rows, reader).path) + b"\0" for reader, _ in places]
+        self._paths = np.frombuffer(b"".join(names), np.uint8)
+        starts = np.array(list(accumulate(map(len, names[:-1]), initial=0)), np.int64)
+        self._files = starts.repeat(
+            [len(offsets) for _, offsets in places]
+        )  # each marker's place in `_paths`
         self.samples, self.markers = len(kept), len(self._readers)
-        self._kept, self._versions = kept, versions
+        self._kept, self._versions = kept.astype(np.int64), versions
         step = max(4, chunk_rows(self.markers))
         width = row_bytes(self.markers)
         self._height = step * max(1, _band_bytes(self.samples * width, self.markers) // (step * width))
@@ -148,22 +154,20 @@ class Bands:
         return self._bands[top]
 
     def _load(self, top: int) -> Packed:
+        """Each thread makes one long call. Threads that make many short ones end up sharing one core."""
         band, kept = self._memory()[: self.samples - top], self._kept[top : top + self._height]
         first = int(kept[0]) // 4 * 4
-        listed = int(kept[-1]) + 1 - first  # with the samples that are left out between these
 
         def fill(markers: range) -> None:
-            calls, out = (
-                self._read(markers, first, listed),
-                band[:, markers.start // 4 : row_bytes(markers.stop)],
-            )
-            if listed == len(band):
-                transpose(calls, listed, out)
-            else:
-                out[:] = transpose(calls, listed)[kept - first]
+            some, out = slice(markers.start, markers.stop), band[:, markers.start // 4 :]
+            places = self._paths, self._files[some], self._offsets[some] + first // 4, len(markers)
+            if error := library.call("read_band", *places, kept - first, len(band), out):
+                self._versions.refuse_change()
+                why = os.strerror(error) if error > 0 else "it is cut short"
+                raise bad_file(cast(Rows, self._readers[markers.start]).path, f"cannot be read ({why})")
 
-        step = 4 * max(1, _STEP // 4 // (listed // len(band)))
-        list(in_order(fill, self._groups(step), min(_THREADS, threads_for(step * row_bytes(listed)))))
+        threads = min(_THREADS, threads_for(128 * (int(kept[-1]) - first)))
+        list(in_order(fill, self._groups(256 * -(-self.markers // (256 * threads))), threads))
         self._versions.refuse_change()
         return band
 

@@ -215,6 +215,37 @@ int read_rows(i64 file, const i64 *offsets, i64 rows, i64 bytes, u8 *out, i64 st
     return 0;
 }
 
+/* Fills `rows` rows with some markers of .bed files. A marker's path begins at its `files` within `paths`, and its
+   calls at its `offsets`. `kept` numbers the samples from there, in order. Returns as `read_rows` does. */
+int read_band(const char *paths, const i64 *files, const i64 *offsets, i64 markers, const i64 *kept, i64 rows,
+              u8 *out, i64 step) {
+    i64 listed = kept[rows - 1] + 1, bytes = (listed + 3) / 4, opened = -1;
+    i64 group = bytes > 4096 ? 256 : 1024; /* markers, whose calls stay in the cache until they are turned */
+    u8 *calls = malloc(group * bytes + (listed > rows) * listed * (group / 4)), *turned = calls + group * bytes;
+    int file = -1, error = calls ? 0 : ENOMEM;
+    for (i64 left = 0, width; !error && (width = least(group, markers - left)) > 0; left += group) {
+        for (i64 at = left; at < left + width && !error; at++) {
+            if (files[at] != opened) {
+                if (file >= 0) close(file);
+                file = open(paths + (opened = files[at]), O_RDONLY | O_CLOEXEC);
+            }
+            error = file < 0 ? errno : read_rows(file, offsets + at, 1, bytes, calls + (at - left) * bytes, 0);
+        }
+        if (error) break;
+        recode_bed(calls, width * bytes);
+        if (listed == rows) {
+            transpose(calls, bytes, width, rows, out + left / 4, step);
+            continue;
+        }
+        transpose(calls, bytes, width, listed, turned, group / 4);
+        for (i64 row = 0; row < rows; row++)
+            memcpy(out + row * step + left / 4, turned + kept[row] * (group / 4), (width + 3) / 4);
+    }
+    if (file >= 0) close(file);
+    free(calls);
+    return error;
+}
+
 /* Reads the same bytes of every row of many files, whose paths follow each other. The caller tests the result,
    so whatever cannot be read simply becomes zeros. */
 int read_columns(const char *paths, const i64 *heights, i64 files, i64 width, i64 first, i64 bytes, u8 *out,
