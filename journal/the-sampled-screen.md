@@ -67,12 +67,29 @@ That machine's host was busy: its cores waited for 39 to 229 s in a run. The wor
 
 So the tasks' CPU fell 2.2 to 2.7 times at the third degree, and about 5 times at the second. The wait fell far less, and in the third round it rose. The tasks kept only 6 to 12 cores busy.
 
+We ran the rest after the workers' threads had been reworked, on a Zen 5 whose load was 50 to 70, so only the CPU says much. These are all of the workers' CPU seconds for 30,000 stored people. Each answer had the full screen's bytes.
+
+| | `--screen full` | `auto` |
+| --- | --- | --- |
+| 0.0442 | 126, 100, 116 | 47, 53, 52 |
+| 0.0884 | not run; it does the same product | 44, 33, 37 |
+| `--above`, 18% of the way to a sample's own entry | 116 | 32 |
+| a lookup of 94 people | 4 to 11 | the same plan; 13 if `sampled` is forced |
+| a lookup of 2,000 | 21, 22 | the same plan; 17 if forced, which took longer |
+
+At this size the work for each band is a large part. One job on 100,000 people at 0.0442 took 495 CPU seconds in its tasks, which is 15 s of 32 cores. Its wait of 62 s was on the loaded machine.
+The aims were a quarter of 110 to 130 s there, a sixth at 0.0884, and 2.5 times with three ancestries. **No run has shown them.** The screen by itself cannot gain four times, since it draws 26% of the markers.
+
+**Tasks that met new bands were taken for late.** The scheduler learns the usual time of a task, and one that first gathers two bands takes two to five times as long. Its substitute then has to gather them too.
+A sampled job's tasks now get that time as slack. Of 210 tiles at 0.0442, five jobs repeated 18 to 46 before and 0 to 13 after. Of 136 at 0.0884 they repeated 36 to 56, and then 13 to 39.
+The two sets ran one after the other, the second under more load, and their CPU and waits did not differ clearly. The price is that a straggler is noticed about 0.3 s later.
+
 ## What failed, and what is left
 
 - **Pieces that fit the L2 cache.** We gathered 16,384 markers at a time, guessing that the kernel's transposed copy should stay in the cache. Pieces of 65,792 were quicker, 32 ms a band against 37, since each piece costs Python time for every chunk.
 - **Outlying samples have no bands of their own.** A tile's samples fix its stored bytes, which appends and repairs rely on. So an outlier's pairs simply survive, and are counted from their rows.
   We guessed that a few rows against all would be several times quicker than scattered pairs, since they stay in the cache. They take 2.4 to 3.0 µs a pair against 4.6, so the count is bound by its arithmetic.
-  Each outlier in a thousand therefore adds about 15 ms to a tile's 45. From about 0.6%, the pilot chooses the full screen. Two thin products for each tile would cost about 30 ms whatever the number, and were not built.
+  Each outlier in a thousand therefore adds about 15 ms to a tile's 45. By the cost model, `auto` takes the full screen from about one in two hundred. Two thin products for each tile would cost about 30 ms whatever the number, and were not built.
 - **The margins** are 9% of the workers' CPU for 30,000 people at 0.0884, and their share falls as cohorts grow. A vector loop needs terms of fewer bits, and was not written.
 - **Three ancestries need half of the markers.** Linkage scatters those strangers' kinship by 0.0075, against 0.0022, so the nearest of them are close to the threshold. The product alone can then gain 2.1 times.
 - **PC-Relate is not sampled.** A model says that it would draw 30% of the markers, and that each sample's profile would then rule its time. Its first step, a KING job, is sampled like any other.
