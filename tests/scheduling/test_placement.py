@@ -92,6 +92,12 @@ def test_a_region_begins_with_the_stripes_that_need_the_fewest_rows():
     assert sorted(region[:9]) == [0, 1, 2, 10, 11, 12, 20, 21, 22]
 
 
+def test_a_region_of_a_whole_table_begins_with_a_square_too_and_then_finishes_row_after_row():
+    (region,) = regions.divide([(n // 10, n % 10, n) for n in range(100)], 1, ends_by_rows=True)
+    assert sorted(region[:9]) == [0, 1, 2, 10, 11, 12, 20, 21, 22]
+    assert sorted(region[:40]) == list(range(40)) and region[40:].tolist() == list(range(40, 100))
+
+
 def test_a_worker_that_holds_a_quarter_of_its_rows_seldom_reads_them_again():
     (region,) = regions.divide([(n // 20 * 3072, n % 20 * 3072, n) for n in range(400)], 1)
     read = functools.lru_cache(10)(lambda side, band: None)

@@ -78,7 +78,7 @@ class Groups:
         )
         corners = np.column_stack([tops * height, lefts * width, np.arange(len(listing))])
         work = (listing[:, 1:] >= 0).sum(axis=1, dtype=float)
-        return regions.divide(corners, count, work, together, shares)
+        return regions.divide(corners, count, work, together, shares, self._plan.reducer.kind == "table")
 
     def fill_vacancies(self) -> None:
         """A point moves from a worker that is down to one that has none, as long as its group has work."""
