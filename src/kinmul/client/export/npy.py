@@ -30,7 +30,8 @@ MOST_BAND_BYTES = 256 << 20  # three such bands may be in memory at once
 MAPPERS = 4  # threads that give a file in memory its pages, and later unmap them
 _PAGE = 4096  # a write that passes the system's cache by must begin and end at a multiple of it
 _STRIP = 64  # rows of a tile that stay in the processor's cache while they become columns
-_HASHED_BYTES = 512 << 10  # of a block, which stay in that cache while they are gathered and hashed
+_HASHED_BYTES = 4 << 20  # of a block at a time. With smaller parts, the threads queue for the interpreter
+_ADVISED_BYTES = 8 << 20  # at a time, since no thread can get fresh memory meanwhile
 _MADV_DONTNEED, _MADV_HUGEPAGE, _MADV_POPULATE_WRITE = 4, 14, 23  # Linux's
 
 Entries = NDArray[np.int32]
@@ -251,8 +252,10 @@ class _MappedBands:
     def _map(self, band: int) -> NDArray[np.uint8]:
         pages, _ = self._layout.pages_of(band, mmap.ALLOCATIONGRANULARITY)
         memory = np.frombuffer(mmap.mmap(self._file.fileno(), len(pages), offset=pages.start), np.uint8)
-        _advise(memory, _MADV_POPULATE_WRITE if self._in_memory else _MADV_HUGEPAGE)
-        _allocate(self._file.fileno(), pages)
+        if not self._in_memory:
+            _advise(memory, _MADV_HUGEPAGE)
+        elif not _advise(memory, _MADV_POPULATE_WRITE):  # the folder is full, or the kernel is before 5.14
+            _allocate(self._file.fileno(), pages)
         return memory
 
     def _unmap(self, band: int, mapped: Future[NDArray[np.uint8]]) -> None:
@@ -267,10 +270,15 @@ class _MappedBands:
             )
 
 
-def _advise(memory: NDArray[np.uint8], advice: int) -> None:
-    """Advice only saves time, so a kernel may refuse it. `mmap.madvise` would stop all other threads."""
-    if sys.platform == "linux":
-        ctypes.CDLL(None).madvise(ctypes.c_void_p(memory.ctypes.data), ctypes.c_size_t(len(memory)), advice)
+def _advise(memory: NDArray[np.uint8], advice: int) -> bool:
+    """Returns whether the kernel took the advice. `mmap.madvise` would stop all other threads meanwhile."""
+    if sys.platform != "linux":
+        return False
+    madvise = ctypes.CDLL(None).madvise
+    parts = (memory[at : at + _ADVISED_BYTES] for at in range(0, len(memory), _ADVISED_BYTES))
+    return not any(
+        madvise(ctypes.c_void_p(part.ctypes.data), ctypes.c_size_t(len(part)), advice) for part in parts
+    )
 
 
 def _allocate(descriptor: int, part: range) -> None:
