@@ -51,9 +51,9 @@ def out(tmp_path):
 
 
 def await_first_chunk(out):
-    wait_until(
-        lambda: any(each.stat().st_size for each in out.parent.glob("*/draft*/c/0/0")), "a first chunk"
-    )
+    """A chunk counts once it is sealed. One that was only written is fetched again."""
+    seals = "*/draft.zarr.seals"
+    wait_until(lambda: any("\n0 0 " in each.read_text() for each in out.parent.glob(seals)), "a first chunk")
     assert not out.exists()
 
 
@@ -90,8 +90,6 @@ def test_an_interrupted_command_is_resumed(cluster, client, submit, out, monkeyp
     with cluster.holding("later-checks"):
         command = start(cluster, "fetch", (job := submit()).id, "--out", out)
         await_first_chunk(out)
-        [chunk] = out.parent.glob("*/draft*/c/0/0")
-        wait_until(lambda: chunk.stat().st_size == int.from_bytes(chunk.read_bytes()[12:16], "little"), "all")
         command.send_signal(how)
         assert command.wait(120) == (130 if how == signal.SIGINT else -how)
     asked, bundle = [], Transfer.bundle
