@@ -23,7 +23,7 @@ A job is done when two machines have synced each segment. The store's copy is pr
 Now a segment of a dense table rests on its holders while the job runs, for two seconds after it, and while the table is downloaded. The rules are in `coordinator/results/backlog.py`:
 
 - It rests for a minute at most, so a long job's archive only lags by that much.
-- It does not rest if a holder is silent, if its job needs the store to be done, or if the store has refused the table.
+- It does not rest if a holder is silent, if its job needs the store to be done, or if the store has refused the table. Nor does it rest once one of its cohorts is deleted, since erasing that waits for the archive. The first version missed this for a running job.
 - Whoever needs the archive ends the rest: a user who waits for it, a late read, a worker that leaves, a deleted cohort, a backup, or `kinmul archive`.
 - Resting segments take at most a quarter of a holder's room, and half of the backlog at which new jobs wait. Any others are archived as before.
 - A table's first 64 MiB are archived at once. So small tables behave as they did, and a full store still shows early.

@@ -230,6 +230,16 @@ async def test_a_large_table_may_rest_while_it_is_computed_or_read(
     assert not await may_rest(read=[job.id])
 
 
+async def test_a_table_does_not_rest_once_its_cohort_is_deleted(desk: Desk, ledger: Ledger):
+    job = await desk.job()
+    [claim] = await desk.claim()
+    tile = replace(TILES[0], size=2 * archive.RESTS_BEYOND_BYTES)
+    await ledger.ownership.commit(job.id, claim.epoch, [tile], JobProgress(), finished=False)
+    assert [table.may_rest for table in await ledger.archive.backlog({})] == [True]
+    assert await ledger.cohorts.delete("ann", job.a)
+    assert [table.may_rest for table in await ledger.archive.backlog({})] == [False]
+
+
 async def test_the_archiver_learns_of_a_reader_at_another_coordinator_and_of_a_drain(
     desk: Desk, ledger: Ledger
 ):

@@ -72,9 +72,12 @@ _DUE = f"""ARRAY(
     UNION SELECT job_id FROM archive_leases WHERE hurried_until > now()
     UNION SELECT unnest(%(hurried)s::text[]))"""
 _DUE_JOBS = f"(SELECT * FROM jobs WHERE id = ANY ({_DUE}) OFFSET 0) AS jobs"
+# A deleted cohort is erased only once its tables are archived, so those do not rest.
 _MAY_REST = f"""committed_bytes > {RESTS_BEYOND_BYTES} AND no_room IS NULL
     AND NOT ({HAS_MINIMUM} OR repairing)
-    AND (active OR ended_at > now() - interval '{BEFORE_READING_S} s' OR read_until > now())"""
+    AND (active OR ended_at > now() - interval '{BEFORE_READING_S} s' OR read_until > now())
+    AND NOT EXISTS (SELECT FROM cohorts WHERE cohorts.state <> 'ready'
+        AND cohorts.id IN (coalesce(repair_a, a), coalesce(repair_b, b)) OFFSET 0)"""
 # Rows that an archiver has locked are passed over, or it and a drain could each wait for the other.
 _HURRY = f"""UPDATE archive_leases SET hurried_until = now() + interval '{WANTED_S} s'
 WHERE job_id = ANY (ARRAY(
