@@ -86,6 +86,8 @@ The two sets ran one after the other, the second under more load, and their CPU 
 
 ## What failed, and what is left
 
+- **One faulty worker could fail a job.** A testing model found that the pilot's table went into the plan unproved. The checkers would refuse a spoilt one, so no pair was at risk, but they could only fail the job.
+  The coordinator now proves the table with the checkers' code before it plans, in 7 ms. `auto` then uses all markers, and with `sampled` the client submits again.
 - **Pieces that fit the L2 cache.** We gathered 16,384 markers at a time, guessing that the kernel's transposed copy should stay in the cache. Pieces of 65,792 were quicker, 32 ms a band against 37, since each piece costs Python time for every chunk.
 - **Outlying samples have no bands of their own.** A tile's samples fix its stored bytes, which appends and repairs rely on. So an outlier's pairs simply survive, and are counted from their rows.
   We guessed that a few rows against all would be several times quicker than scattered pairs, since they stay in the cache. They take 2.4 to 3.0 µs a pair against 4.6, so the count is bound by its arithmetic.

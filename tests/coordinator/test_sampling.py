@@ -2,12 +2,14 @@
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from kinmul.coordinator.sampling import Sampler
 from kinmul.errors import Unavailable
 from kinmul.planning.plan import Request
 from kinmul.protocol.tasks import Pilot
 from kinmul.worker.requests.piloting import Pilots
+from tests.check.test_sampled_tiles import _lower_margins
 from tests.coordinator.test_agreeing import Workers
 from tests.reducers.test_screen import rig_of  # noqa: F401
 
@@ -15,8 +17,9 @@ from tests.reducers.test_screen import rig_of  # noqa: F401
 class Piloting(Workers):
     """Each live worker answers with the real code, and its machine is noted for each seed."""
 
-    def __init__(self, rig, **live):
+    def __init__(self, rig, spoil=lambda table: table, **live):
         super().__init__(**live)
+        self.spoil = spoil
         self.pilots, self.machines = Pilots(rig.equipment), {}
         self.request = Request(a=rig.plan.a, b=rig.plan.b, reducer=rig.plan.reducer)
 
@@ -24,7 +27,7 @@ class Piloting(Workers):
         request = msgspec.msgpack.decode(payload, type=Pilot)
         table = await self.pilots.answer(request)
         self.machines[table.seeds[-1]] = actor[0]
-        return msgspec.msgpack.encode(table)
+        return msgspec.msgpack.encode(self.spoil(table))
 
     async def table(self):
         async def plan(request):
@@ -46,3 +49,23 @@ async def test_the_seeds_come_from_two_machines_and_the_coordinator_and_are_neve
 async def test_one_machines_seeds_are_not_enough_while_the_pool_has_another(rig_of):  # noqa: F811
     with pytest.raises(Unavailable, match="two machines"):
         await Piloting(await rig_of("sampled"), a1=True, a2=True, b=None).table()
+
+
+@pytest.mark.parametrize("nth", [1, 2], ids=["the pilot", "the second seed's worker"])
+@pytest.mark.parametrize(
+    "spoil",
+    [
+        _lower_margins,
+        lambda table: replace(table, lines=table.lines[:-1]),
+        lambda table: replace(table, bits=26),
+        lambda table: replace(table, share=float("nan")),
+        lambda table: replace(table, seeds=("z" * 64, *table.seeds[1:])),
+    ],
+    ids=["margins", "lines", "bits", "share", "seed"],
+)
+async def test_a_table_that_a_faulty_worker_has_spoilt_gets_into_no_plan(rig_of, spoil, nth):  # noqa: F811
+    """There it would fail the job. On this error `auto` uses all markers, and a client submits again."""
+    rig = await rig_of("sampled")
+    workers = Piloting(rig, lambda table: spoil(table) if len(table.seeds) == nth else table, a=True, b=True)
+    with pytest.raises(Unavailable, match="a worker has spoilt the table"):
+        await workers.table()

@@ -79,7 +79,7 @@ def design(criterion: Criterion, markers: Floats, rate: float, bits: int = BITS)
         lam=int(table.lam.item()),
         mu=int(table.mu.item()),
         lines=tuple(Line(q, w, tuple(v), tuple(u)) for q, w, v, u in rows),
-        share=float(model.sizes @ table.chances[0] / CERTAIN / model.sizes.sum()),
+        share=min(1.0, float(model.sizes @ table.chances[0] / CERTAIN / model.sizes.sum())),
     )
     return Design(sampling, float(model.headroom(table)[0]))
 

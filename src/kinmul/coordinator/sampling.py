@@ -6,9 +6,13 @@ import secrets
 from collections.abc import Awaitable, Callable, Sequence
 
 import msgspec
+import numpy as np
 from msgspec.structs import replace
 
 from kinmul.analyses.sampling import BITS, MOST_MARKERS, SEED_BYTES, Sampling, Screen
+from kinmul.analyses.sampling_design import HALF
+from kinmul.check.inequalities import Goal
+from kinmul.check.sampled import Draw
 from kinmul.coordinator.cohorts.confirming import LATE_S
 from kinmul.coordinator.plans import Planned
 from kinmul.engine.client import Engine
@@ -81,13 +85,27 @@ class Sampler:
                 table = await self._jury.agreed(question)
         except TimeoutError:
             raise Unavailable("no worker has finished the pilot of the sampled screen; try again") from None
-        return replace(table, seeds=(*table.seeds, secrets.token_hex(SEED_BYTES)))
+        table = replace(table, seeds=(*table.seeds, secrets.token_hex(SEED_BYTES)))
+        try:
+            await asyncio.to_thread(_prove, table, request)
+        except ValueError as error:
+            log.error("a worker has spoilt the table of a sampled screen: %s", error)
+            raise Unavailable("a worker has spoilt the table of the sampled screen; try again") from None
+        return table
+
+
+def _prove(table: Sampling, request: Request) -> None:
+    """Raises `ValueError` as the job's checkers would. They could only fail the job, as its plan is fixed."""
+    if table.bits != BITS or not (0 <= table.share <= 1 and 0 <= table.survivors <= 1):
+        raise ValueError("its bound or its shares are impossible")
+    goal, classes = Goal.of(request.reducer.kind, request.reducer.minimum or 0), np.arange(2 * HALF)
+    Draw(goal, (table.lam, table.mu), table.lines, classes.astype(np.uint8), table.seeds, cohorts=())
 
 
 def obstacle(request: Request) -> Refused | None:
     """Why this job's screen cannot sample the markers, if it cannot."""
     if not request.reducer.criterion():
-        why = "only KING's kinship with a positive --min, and --above, have a sampled screen"
+        why = "only KING's kinship with a positive --min, and --above 0 or more, have a sampled screen"
     elif request.a.markers > MOST_MARKERS:
         why = f"a sampled screen takes at most {MOST_MARKERS:,} markers"
     else:
