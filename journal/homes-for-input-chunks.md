@@ -2,7 +2,7 @@
 
 This replaces the trees of [When multiplying became cheap](teams-and-bytes.md).
 
-Since then, chunks travel relative to a typical row, and go to disk in a pause: see [the second series](the-code-against-not-coding.md#what-was-changed-between-the-series).
+Since then, chunks travel relative to a typical row, and go to disk in a pause: see [the second series](the-code-against-not-coding.md#what-was-changed-between-the-series). Later still, [they went to disk only when they had to](cheap-bytes-between-workers.md).
 
 **The problem.** With grid codes a cold job is mostly fetching. Each job built its own trees over its own workers, so a
 cohort that workers had just confirmed was read back from the store, and so was its index on a warm job. A frozen source

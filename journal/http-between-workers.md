@@ -1,6 +1,7 @@
 # Workers talk to each other over HTTP
 
 This replaces [our own protocol](lanes.md). The last commit that has it is 3228589, in `src/kinmul/engine/lanes.py`.
+Large bodies are now fetched [by another client](cheap-bytes-between-workers.md).
 
 **The problem.** Input chunks and pieces of replies went over 260 lines of our own framing, challenge and multiplexing, with a magic
 byte string for "failed". Nobody else maintained or had attacked that code, and no ordinary tool could speak it.

@@ -28,7 +28,7 @@ ends every decoding, and other workers begin it again without connections. The f
 | pieces without TLS | 11 s. Chosen |
 
 The code of the first three was not kept. Whoever hears a request for a piece can fetch it only while that task's reply is held, so it is of no use after a stop.
-A cluster with `--tls` still has the storm ([R33](bugs/R33-a-wide-code-under-tls.md)).
+A cluster with `--tls` had the storm until [the handshakes left the event loop](bugs/R33-a-wide-code-under-tls.md).
 
 **The page.** A browser cannot put a challenge on a connection. We first thought of keeping the token in the tab, and signing each coordinator's run with it, so that the
 page would outlive a restart. But `up` moves a coordinator whose port is taken, and the impostor could then have the page sign the new run. A reload

@@ -26,6 +26,7 @@ from aiohttp import web
 
 from kinmul.config import Config
 from kinmul.net import http, tls
+from kinmul.net.bulk import BulkClient
 from kinmul.net.policy import Attempt
 from kinmul.ops import configure
 from kinmul.worker.resources.heap import Heap
@@ -137,8 +138,8 @@ def call_pyqwest(config, port, secure):
 
 
 def call_kinmul(config, port, secure):
-    """Whatever `net/http.py` has in this checkout."""
-    client = http.HttpClient("key", tls.pool_context(config) if secure else None)
+    """Whatever `net/bulk.py` has in this checkout."""
+    client = BulkClient("key", tls.pool_context(config) if secure else None)
 
     async def call(method, size, body):
         return (await client.request(Attempt(f"{HOST}:{port}"), method, f"/{size}", body, 30)).body

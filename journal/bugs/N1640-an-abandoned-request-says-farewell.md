@@ -9,6 +9,8 @@ The 412 bytes of [N1137](N1137-tests-of-stalls-were-weakened.md) are probably su
 
 **Fix.** `HttpClient` aborts every connection that it closes, also an idle one. HTTP's own lengths already show whether a message is whole. A coordinator's WebSocket to each worker is as before.
 
+**Since then,** chunks, pieces and segments go by `BulkClient`, whose library cannot be kept from sending those 24 bytes when a request is given up. It closes the socket at once, and never closes an idle one, so nothing piles up (`tests/net/test_bulk.py`).
+
 **Cost.** aiohttp has no option for this, so a private attribute of its connector is set. The test would notice if that went.
 
 **Test.** `test_a_connection_to_a_frozen_peer_ends_without_another_byte` in `tests/net/test_http.py`. The first test is unchanged, and its repeats are under [R1425](R1425-a-worker-that-is-down-gets-requests-for-chunks.md).
