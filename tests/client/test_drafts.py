@@ -5,6 +5,7 @@ import json
 import math
 import os
 import platform
+import resource
 import shutil
 import tempfile
 from collections import Counter
@@ -278,7 +279,7 @@ def test_the_draft_of_a_table_is_no_draft_of_its_transpose_though_their_tiles_ar
 def test_a_draft_from_another_machine_is_copied_since_its_lock_may_not_reach_here(path):
     service = Service()
     left = service.interrupt(path, 1)
-    left.with_name("lock").write_text(f"not {platform.node()}")
+    left.with_name("kinmul.lock").write_text(f"not {platform.node()}")
     file = left / "c" / "0" / "0" if left.is_dir() else left
     with file.open("r+b", buffering=0) as still_open, drafting(service, path) as draft:
         service.fetched.clear()
@@ -316,3 +317,39 @@ def test_any_other_result_removes_what_a_killed_command_left(tmp_path):
         assert not draft.exists()
         draft.write_text("new")
     assert [each.read_text() for each in tmp_path.iterdir()] == ["new"]
+
+
+@pytest.mark.parametrize("lock", ["", platform.node()])
+def test_a_users_folder_of_a_like_name_stays_though_it_has_a_file_named_lock(tmp_path, lock):
+    (users := tmp_path / "table.npy.partial-results").mkdir()
+    (users / "lock").write_text(lock)
+    with whole(tmp_path / "table.npy") as draft:
+        draft.write_text("new")
+    assert (users / "lock").read_text() == lock
+
+
+def test_a_mirrored_tile_that_came_but_was_never_written_gets_to_both_its_places(path, monkeypatch):
+    """An outage ends an early fetch, and with it the tiles that are queued for the writing threads."""
+
+    def in_order(work, items, threads):
+        for count, item in enumerate(items):
+            if count == 2:
+                raise kinmul.Unavailable("away")
+            yield work(item)
+
+    service = Service("symmetric")
+    with drafting(service, path) as draft:
+        with monkeypatch.context() as patch:
+            patch.setattr(blocks, "in_order", in_order)
+            service.commit(draft, service.tiles)
+        service.complete(draft)
+    service.check(path)
+
+
+def test_a_table_may_have_more_bands_than_the_process_may_open_files(path):
+    service, limits = Service(shape=(2400, 3), tile=(8, 8)), resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (len(os.listdir("/proc/self/fd")) + 100, limits[1]))
+    try:
+        service.save(path)
+    finally:
+        resource.setrlimit(resource.RLIMIT_NOFILE, limits)

@@ -169,6 +169,8 @@ class Blocks:
     ) -> Iterator[tuple[_Tile, Sequence[Bands]]]:
         """Yields each tile with its places. For whole bands, a tile with two places is yielded for each."""
         by_tile = self.tiling.places(places)
+        for number in [number for number, own in by_tile.items() if len(own) > 1]:
+            self._waiting.take(number)  # it serves one place, and an outage may have left both empty
         unfetched = {number for number in by_tile if number not in self._waiting.tiles}
         fetched = fetch([number for number in by_tile if number in unfetched])
         for own in [[place] for place in places] if self.writer.takes_whole_bands else by_tile.values():

@@ -224,6 +224,8 @@ class _MappedBands:
     def __init__(self, path: Path, layout: _Layout, in_memory: bool) -> None:
         self._layout, self._in_memory, self._file = layout, in_memory, path.open("r+b")
         self._mappers, self._lock = ThreadPoolExecutor(MAPPERS), threading.Lock()
+        # Each mapping holds a file descriptor, so bands that are all open at once share one mapping.
+        self._whole = self._mapping(range(layout.padded_size)) if in_memory else None
         ahead = range(len(layout.starts) if in_memory else 0)
         self._maps = {band: self._mappers.submit(self._map, band) for band in ahead}
 
@@ -246,17 +248,20 @@ class _MappedBands:
 
     def close(self) -> None:
         self._mappers.shutdown(cancel_futures=True)
-        self._maps.clear()
+        self._maps, self._whole = {}, None
         self._file.close()
 
     def _map(self, band: int) -> NDArray[np.uint8]:
         pages, _ = self._layout.pages_of(band, mmap.ALLOCATIONGRANULARITY)
-        memory = np.frombuffer(mmap.mmap(self._file.fileno(), len(pages), offset=pages.start), np.uint8)
+        memory = self._mapping(pages) if self._whole is None else self._whole[pages.start : pages.stop]
         if not self._in_memory:
             _advise(memory, _MADV_HUGEPAGE)
         elif not _advise(memory, _MADV_POPULATE_WRITE):  # the folder is full, or the kernel is before 5.14
             _allocate(self._file.fileno(), pages)
         return memory
+
+    def _mapping(self, pages: range) -> NDArray[np.uint8]:
+        return np.frombuffer(mmap.mmap(self._file.fileno(), len(pages), offset=pages.start), np.uint8)
 
     def _unmap(self, band: int, mapped: Future[NDArray[np.uint8]]) -> None:
         """Has the disk start on this band, and drops from the cache what it has written of earlier ones."""

@@ -17,7 +17,7 @@ from typing import BinaryIO
 
 from kinmul.errors import Corrupt, JobFailed, Refused
 
-_LOCK = "lock"  # it holds the name of the command's machine
+_LOCK = "kinmul.lock"  # it marks a folder as kinmul's to remove, and holds the name of the command's machine
 
 
 @contextmanager
