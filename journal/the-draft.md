@@ -44,6 +44,8 @@ six workers, and each answer passed Freivalds' test. The figure that the draft d
 | 5be2bace on a quiet machine, a .npy in memory | 3.3 | 7.1 | 7.1 |
 | a .npy in memory, five runs | 4.9 to 11.4 | 10.1 to 27.0 | 0.61, 0.73, 1.22, 1.28, 1.70 |
 | a .npy on the disk, three runs | 3.5 to 11.5 | 6.4 to 21.8 | 2.99, 3.41, 4.71 |
+| in memory, with early fetching switched off | 4.1 | 14.7 | 11.9 |
+| on the disk, with the scheduler's old order | 6.2 | 17.3 | 7.47 |
 | A·Aᵀ to a .npy on the disk | 2.6 | 5.3 | 3.46 |
 
 A slow job gives the client more time, so the tails in memory would be longer on a quiet machine, if the client did not also get faster there.
@@ -52,7 +54,7 @@ A slow job gives the client more time, so the tails in memory would be longer on
 The best whole run on the disk took 12.8 s, and wrote 14.9 GB. That disk wrote up to 2 GB/s, so the bytes need 7.5 s, and **the aim of 1.3 times that was missed,** at 1.7. Traces show two causes. Nothing of the table is written during
 the upload and the first half of the job, because no band of rows is whole before then. And one late segment holds back all the bands that it crosses: in one run, half of the bands were written after the job's end.
 
-The command took 18 to 26 CPU-seconds, with its upload. Saving a gigabyte costs it about 1.6 on a disk and 2.7 in memory, where the floors are about 0.7 and 1.3. The rest is the seals, two copies of the stored bytes, and
+The command took 18 to 26 CPU-seconds, with its upload. Saving a gigabyte costs it about 1.6 on a disk and 2.7 in memory, where we estimate the floors at 0.7 and 1.3. The rest is the seals, two copies of the stored bytes, and
 in memory the page tables, which a plain `write` would spare but which let all cores write at once.
 
 A download of 144 MB that was killed at 91% moved 52% again, where it moved all before. A kill loses the bundles under way and the bands that are still in buffers. That is a fixed amount, and here it was half of the table.
