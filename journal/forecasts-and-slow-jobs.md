@@ -87,3 +87,16 @@ The first bold figures are too low a forecast, and the last row but one shows th
   A relationship matrix starts from twice the model's time, which was chosen from the table above. Plans, ranks and size classes still go by the model alone.
 
 The ratios are not in the ledger, so a coordinator that restarts begins from the model again.
+
+**On new shapes,** which no constant was chosen by, on the same kind of machine with the folder in memory. Each pool was fresh, and ran four shapes of each of five kinds, once.
+The workers had been changed meanwhile as well, so this is no measure of the correction by itself.
+
+| workers | jobs within a factor of two | time taken / forecast |
+| --- | --- | --- |
+| 32 | 20 of 20 | 0.71 to 1.57 |
+| 6 | 19 of 20 | 0.69 to 2.02 |
+| 2 | **7 of the 12** that ended in the time allowed | 0.99 to **5.15** |
+
+**Two workers of 16 cores miss the aim.** The five jobs that missed kept only 3 to 7 of the 32 cores busy, by their tasks' CPU, and the model takes all cores for usable. We infer that the one interpreter of each worker is the limit.
+The default gives a worker at most eight cores. Learning worked where it applied: the second sparse matrix took 0.99 times its forecast, after 5.15 for the first. Two of the five jobs were laid to workers
+that were late or did not answer, and so taught nothing. We did not find out why those workers seemed so on an idle machine. No job there blamed a busy machine.
