@@ -8,7 +8,7 @@ Status: fixed. Found by the suite, while all traffic between workers used TLS.
 [The design](../tls-between-all-nodes.md) has four attempts that failed.
 
 **Fix.** Pieces are fetched by pyqwest, which shakes hands in threads of its own, and the pool's servers name the curve P-256. The curve alone was not enough:
-the first job then had finished no stripe after 45 s. With both, the two jobs took 22 and 19 s on a machine that others were using. [The race](../cheap-bytes-between-workers.md) has the rest.
+the first job then had finished no stripe after 45 s. With both, the two jobs took 22 and 19 s on a machine that others were using. That was one run, in which probes went by pyqwest too. [The race](../cheap-bytes-between-workers.md) has the rest.
 
 **Not changed.** A request that is cancelled still costs its connection. A test of that stood for this bug while it was open, and is deleted.
 
