@@ -68,3 +68,16 @@ A download of 144 MB that was killed at 91% moved 52% again, where it moved all 
   context switches. With parts of 4 MB it took 1.6 to 1.8 s with 6,500. Populating a band in parts of 8 MB, by itself, showed no gain.
 - **Finishing every region by rows.** In the simulator, a job of 5,000² on 600 workers then took over 1.25 times as long when one worker stalled. Regions of under 32 stripes keep the square.
 - **Keeping early tiles in scratch files** until their band is whole was considered, and not built. It would hide the link's time but not the disk's, and the order of the rows hides both.
+
+## What a testing model found
+
+Each has a test in `tests/client/test_drafts.py`.
+
+- **A Zarr draft that lost chunks while its job ran got its name,** and those entries read as -1. The draft now lives as long as the job, in folders that may be cleaned. It is now checked for absent
+  and empty chunks before it is named. Bytes that another program changes in a live draft are still not noticed, since that would take a second reading of every download.
+- **A user's own folder was removed** if its name began with `NAME.partial-` and it had a file named `lock`. The lock is now named `kinmul.lock`.
+- **A .npy in memory held a file descriptor for each band,** so under the usual limit a table of over a thousand bands could not be saved. Those bands now share one mapping.
+- **A tile of A·Aᵀ that an outage dropped between its arrival and its writing** filled only one of its two places, and the download ended in an assertion.
+- A link that led nowhere made the saving of a .zarr fail at its very end, also in earlier versions.
+
+`frames.c` agreed with Blosc on 3,776 frames that it wrote and 25,344 reads. Of 122,472 damaged frames it accepted none that Blosc refuses or reads differently.

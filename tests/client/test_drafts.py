@@ -353,3 +353,23 @@ def test_a_table_may_have_more_bands_than_the_process_may_open_files(path):
         service.save(path)
     finally:
         resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+
+
+@pytest.mark.parametrize("path", ["zarr"], indirect=True)
+@pytest.mark.parametrize("harm", [Path.unlink, lambda file: file.write_bytes(b"")], ids=["gone", "empty"])
+@pytest.mark.parametrize("is_resumed", [False, True])
+def test_a_draft_that_loses_a_chunk_while_its_job_runs_gets_no_name(path, harm, is_resumed):
+    """A job may run for days, and scratch folders are cleaned. Zarr would read the chunk as all -1."""
+    service = Service()
+    if is_resumed:
+        service.interrupt(path, 1)
+    with pytest.raises(OSError, match="another program"), drafting(service, path) as draft:
+        service.commit(draft, service.tiles)
+        harm(next(path.parent.glob("*partial*/draft.zarr/c/1/2")))
+        service.complete(draft)
+    assert not list(path.parent.iterdir())
+
+
+def test_a_link_that_leads_nowhere_is_replaced(path):
+    path.symlink_to("nowhere")
+    Service().save(path)

@@ -148,7 +148,7 @@ def together(
             written = [each for draft in drafts for each in (*draft.rglob("*"), draft)]
             list(in_order(disks.sync, written, _SYNCS))
             main, draft = paths[0], drafts[0]
-            if (paths[1:] and main.is_file()) or (draft.is_dir() and main.is_dir()):
+            if (paths[1:] and main.is_file()) or (draft.is_dir() and (main.is_dir() or main.is_symlink())):
                 main.rename(draft.with_name("replaced"))
                 disks.sync(main.parent)
             for draft, path in reversed(list(zip(drafts, paths, strict=True))):

@@ -1,5 +1,6 @@
 """Writes a table as a plain Zarr v3 array, whose chunks are its tiles."""
 
+import errno
 import json
 import shutil
 from collections.abc import Mapping, Sequence
@@ -45,6 +46,9 @@ class ZarrWriter:
     def finish(self, attributes: Mapping[str, Any]) -> None:
         from kinmul.client.export import xarray_view  # numcodecs takes a while to import
 
+        for chunk in map(self._chunk, self._tiling.bands):  # a scratch folder may be cleaned during a job
+            if not (chunk.exists() and chunk.stat().st_size):
+                raise OSError(errno.EIO, "another program has removed a part of the draft; fetch it again")
         metadata = zarr_metadata(self._tiling, attributes)
         (self._folder / ZARR_METADATA).write_text(json.dumps(metadata, indent=1))
         xarray_view.add(self._folder, metadata)
