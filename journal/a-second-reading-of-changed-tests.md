@@ -39,3 +39,10 @@ A model that had written none of these tests compared them at 0cced22f with 45c0
 Later, up to fe0e9005: `net/test_http.py` has its plain cases again. In `pc_relate/test_arrays.py` the recorded bits now name the third search, whose bits they are, and the fourth has its own test: as strict. All else only adds tests.
 
 The last change to `api/test_earlier_clients.py` had no second reader. It sends the earlier clients' headers exactly, keeps every refusal, and adds two requests that must be served.
+
+## The draft
+
+| test | verdict |
+| --- | --- |
+| `client/test_writing_npy.py`, now in `client/test_drafts.py` | As strict for the writer: still numpy's very bytes, in the same three ways and two more, also mirrored and transposed. Its largest shape fell from 1,777 columns to 777, and its entries from 31 bits to 20. |
+| `blackbox/check.py`, promise 26 | Stricter: no job may be anything but done after it was read. The promise's wording was narrowed on purpose. |
