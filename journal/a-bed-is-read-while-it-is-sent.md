@@ -81,6 +81,16 @@ That change alone, 41ab4bf6 against 2ae1c3c6, in turn on the quiet cores. In the
 So it gains a tenth of the time, and no CPU. Chunks now leave at 490 to 590 MB/s with about twelve cores busy, and we have not found what bounds that. The two options above should be tried again.
 Both versions also had the workers' new bulk client, which did not make the gateways cheaper here.
 
+## Tested on a running cluster
+
+A testing model uploaded beds of 260 MB, with X, Y and MT. In 21 combinations of filters, `--align` and `--absent`, it compared digest, labels and record with those of 8466f891.
+It also rewrote, cut and deleted the file on the way, killed the client, the gateways, a worker and the store, flipped a bit in a run, and put in gateways of 5be2bace. Every cohort had the digest that numpy gives.
+
+It found one fault. Beside a second cohort, a merged file was now first asked why it lacks markers. Had its user answered `--absent missing`, the refusal that was put off would never have come.
+So a refusal to pair two cohorts now lets that one go first.
+
+One 400 or 403 ends the runs for the rest of an upload, also if only a bit was flipped. That costs only time, and was left.
+
 ## What is left
 
 The aim of 12 CPU-seconds a gigabyte is missed: it takes about 20, which is six times the floor.

@@ -46,3 +46,5 @@ The last change to `api/test_earlier_clients.py` had no second reader. It sends 
 | --- | --- |
 | `client/test_writing_npy.py`, now in `client/test_drafts.py` | As strict for the writer: still numpy's very bytes, in the same three ways and two more, also mirrored and transposed. Its largest shape fell from 1,777 columns to 777, and its entries from 31 bits to 20. |
 | `blackbox/check.py`, promise 26 | Stricter: no job may be anything but done after it was read. The promise's wording was narrowed on purpose. |
+
+For runs of chunks (341e6237), `buckets/test_refusals.py` and `gateway/test_intake.py` only pass a run of one chunk where they passed the chunk: as strict. The archive's rest (f62573ec) only adds tests.

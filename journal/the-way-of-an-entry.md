@@ -54,6 +54,9 @@ The work is also only moved. A job that follows at once meets the archiving of t
 
 None of these was built.
 
+**Tested on a running cluster.** A testing model kept tables of 150 MB resting, by a download that never ends. They were archived after 57 s, and after 63 s when their archiver's coordinator was killed, since the next one begins its own minute.
+A backup, a stopped node, a stopped `kinmul up`, a deleted cohort and an erased user each ended the rest within seconds. Every table was exact, also after both holders were wiped, with 200 MB of `worker.tile_bytes`, and in a store that uploads had filled.
+
 ## Frames written and read in C
 
 R, Zarr and the web page read a tile as a Blosc frame with bitshuffle and LZ4, so the format stays. But a product needs little of a general compressor. Its low bit planes are noise, and its high ones are constant

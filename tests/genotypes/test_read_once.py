@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from kinmul import Refused
+from kinmul.client.cohorts.inputs import read_inputs
 from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.sources import read_source
 from kinmul.data.formats import bed, bed_bands
@@ -103,3 +104,11 @@ def test_samples_are_left_out_on_the_way(tmp_path, monkeypatch, cached, removed)
     assert made.called
     assert np.array_equal(codes(source), np.delete(DATA.calls, removed, axis=0))
     assert source.labels.samples == np.delete(DATA.samples, removed).tolist()
+
+
+@pytest.mark.parametrize("step", [1, -1])
+def test_they_are_refused_before_a_question_whose_answer_would_let_them_pass(tmp_path, step):
+    """Asked why it lacks markers, its user might say --absent missing, and would never be told."""
+    sides = write(merged_from(8990), tmp_path / "a.bed"), write(study(30, 2000), tmp_path / "b.bed")
+    with pytest.raises(Refused, match="in place of 0/0"):
+        read_inputs(*sides[::step], replace(PAIRWISE, align=True).for_upload())

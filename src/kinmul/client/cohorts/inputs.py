@@ -14,6 +14,7 @@ from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.source import Source
 from kinmul.data.cohorts.sources import Genotypes, only_autosomes, read_source
 from kinmul.data.formats.marker_lists import equal_lists_read_once
+from kinmul.errors import Refused
 
 Input = Genotypes | Cohort
 
@@ -65,10 +66,21 @@ def read_inputs(a: Input, b: Input | None, reading: Reading) -> list[Source]:
             if again := extracting_alike(one, other, readings[at]):
                 opened[at] = open_side(sides[at], again)
     if each.align:  # then --mind counts over the shared markers
-        opened = drop_samples(pair(opened[0], opened[1], each))
+        opened = drop_samples(_paired(opened, each))
     elif len(opened := drop_samples(opened)) == 2:
-        opened = list(pair(opened[0], opened[1], each))
+        opened = _paired(opened, each)
     return filter_by_calls(opened, replace(reading, mind=None))
+
+
+def _paired(sides: Sequence[Source], reading: Reading) -> list[Source]:
+    """A refusal that was put off comes first, since the answer to a later one could switch it off."""
+    try:
+        return list(pair(sides[0], sides[1], reading))
+    except Refused:
+        for side in sides:
+            if side.last_check:
+                side.last_check()
+        raise
 
 
 def _same(a: Input, b: Input) -> bool:
