@@ -48,3 +48,6 @@ The last change to `api/test_earlier_clients.py` had no second reader. It sends 
 | `blackbox/check.py`, promise 26 | Stricter: no job may be anything but done after it was read. The promise's wording was narrowed on purpose. |
 
 For runs of chunks (341e6237), `buckets/test_refusals.py` and `gateway/test_intake.py` only pass a run of one chunk where they passed the chunk: as strict. The archive's rest (f62573ec) only adds tests.
+
+`store/test_late_requests.py` demanded exactly two writes of a small upload, and failed once under load with three. A write that takes over 0.1 s is raced on purpose, and a proxy that delayed writes made it six.
+The test now demands that only the chunk's and the index's digests are written, and that the late chunk adds no write. It passes with that delay too. This change has had no second reader.

@@ -9,7 +9,7 @@ from http.client import HTTPResponse, HTTPSConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import unquote, urlsplit
 
-from kinmul.store.keys import DATA
+from kinmul.store.keys import DATA, digest_of
 from tests.store.rig import Stores
 
 _FRAMING = ("connection", "content-length", "transfer-encoding")
@@ -56,6 +56,10 @@ class LateProxy:
     def writes(self, prefix: str) -> int:
         with self._lock:
             return sum(key.startswith(prefix) for r in self._seen if r.action == "PUT" for key in r.keys)
+
+    def digests_written(self, prefix: str) -> set[str | None]:
+        """A chunk counts once, although a slow write of it is raced under further keys."""
+        return {digest_of(key) for key in self.given_to("PUT") if key.startswith(prefix)}
 
     def written_after_deletion(self) -> set[str]:
         deleted, written = set(), set()

@@ -206,7 +206,7 @@ def test_a_complete_upload_takes_no_more_chunks_and_its_client_still_gets_the_co
 ):
     with late_proxy(s3, "DELETE") as proxy, site_on(s3, proxy) as site:
         client, api, put = site.cluster.connect(), Caller(site.cluster), Sender.put
-        [data], overtaken = packed_chunks(A), []
+        [data], overtaken, writes = packed_chunks(A), [], []
 
         def complete_first(transfer: Sender, chunk: int, compressed: bytes, digest: str) -> None:
             """As the request of an interrupted run may, while the next run is sending."""
@@ -214,11 +214,16 @@ def test_a_complete_upload_takes_no_more_chunks_and_its_client_still_gets_the_co
             [[upload]] = site.sql("SELECT id FROM cohorts")
             api.put(upload, 0, data)
             overtaken.append(api.ask("POST", f"/uploads/{upload}/complete", digests=[chunks.digest(data)]))
+            writes.append(proxy.writes(keys.chunks_of(upload)))
             put(transfer, chunk, compressed, digest)
 
         monkeypatch.setattr(Sender, "put", complete_first)
         cohort = client.upload(A)
-        assert proxy.writes(keys.chunks_of(overtaken[0]["id"])) == 2  # the chunk and the index
+        prefix, chunk_and_index = (
+            keys.chunks_of(overtaken[0]["id"]),
+            {chunks.digest(data), cohort.info.digest},
+        )
+        assert proxy.digests_written(prefix) == chunk_and_index and [proxy.writes(prefix)] == writes
         for each in cohort, client.cohort(overtaken[0]["id"]):
             assert_cohort(client, each, A)
 
@@ -227,6 +232,7 @@ def test_a_complete_upload_takes_no_more_chunks_and_its_client_still_gets_the_co
         derivation = {"first_chunk": 0, "rows": rows, "columns": columns, "swapped": swapped}
         derived = api.ask("POST", f"/uploads/{upload}/derive", **derivation)
         api.ask("POST", f"/uploads/{upload}/complete", digests=derived["digests"])
-        assert (written := proxy.writes(keys.chunks_of(upload))) == 2
+        assert proxy.digests_written(keys.chunks_of(upload)) == chunk_and_index
+        written = proxy.writes(keys.chunks_of(upload))
         assert api.ask("POST", f"/uploads/{upload}/derive", **derivation) == derived
         assert proxy.writes(keys.chunks_of(upload)) == written
