@@ -75,3 +75,10 @@ We expected that to end R33, and it did not. A named curve also rules out the hy
 
 The race's 8 MiB column bounds the gain on an idle machine at 0.3 to 0.4 s a gigabyte. On a busy one it may be 1, by sparing wake-ups. But a chunk's homes follow from its digest, so on 600 workers hardly two of a task's chunks share one.
 It would pay only in a small pool on several machines, or after homes are given to runs of chunks. That is the next thing to try, and it must keep the homes of stored cohorts and of earlier workers.
+
+## What a testing model found
+
+**A chunk that left memory began its time again.** Since chunks are written only when they are evicted, another job could put a deleted cohort on the disk for a second `policy.erase_within_s`.
+The file now takes the time of the chunk's last use, so it also expires by that after a restart.
+
+A request that is given up while its body still waits in the client keeps its connection for 30 s. That took a body of 20 MB on loopback, where a chunk has 2, so it was left.

@@ -1,5 +1,9 @@
 """When a worker's chunks go from its memory to its disk."""
 
+import time
+
+import pytest
+
 from kinmul.data.chunks import digest
 from kinmul.worker.inputs.cache import DiskCache
 from kinmul.worker.inputs.chunk_memory import ChunkMemory
@@ -39,3 +43,21 @@ async def test_an_expired_chunk_is_never_written(tmp_path):
     memory.expire(-1)
     async with memory.making_room(0):
         assert places(memory, disk) == 4 * [""]
+
+
+@pytest.mark.parametrize("restarted", [False, True])
+async def test_a_chunk_that_is_pushed_to_the_disk_still_expires_by_its_last_use(
+    restarted, tmp_path, monkeypatch
+):
+    """Or else another job could make a deleted cohort stay twice as long as the operator allows."""
+    memory, disk = await filled(tmp_path, own_bytes=0, borrowed_bytes=4000)
+    now = time.time
+    monkeypatch.setattr(time, "time", lambda: now() + 900)
+    disk.write("another cohort's", b"genotypes")
+    memory.get(list(CHUNKS)[-1])
+    async with memory.making_room(4000):
+        assert all((tmp_path / name).exists() for name in CHUNKS)
+    monkeypatch.setattr(time, "time", lambda: now() + 1100)
+    disk = DiskCache(tmp_path, 10_000) if restarted else disk
+    disk.expire(1000)
+    assert places(memory, disk) == ["", "", "", "disk"]

@@ -52,8 +52,9 @@ class Recent(Generic[K, V]):
     def expire(self, age_s: float) -> None:
         """Evicts what has not been used for so long."""
         with self._lock:
-            while self._entries and next(iter(self._entries.values()))[2] < time.time() - age_s:
-                self._evict_oldest()
+            before = time.time() - age_s
+            for key in [key for key, (_, _, used_at) in self._entries.items() if used_at < before]:
+                self._evict(key)
 
     def shrink(self, size: int) -> bool:
         """Evicts at least so many bytes, or all. False if there was nothing to evict."""
@@ -73,9 +74,11 @@ class Recent(Generic[K, V]):
             return list(self._entries)
 
     def _evict_oldest(self) -> None:
-        oldest = next(iter(self._entries))
-        self.discard(oldest)
-        self._evicted(oldest)
+        self._evict(next(iter(self._entries)))
+
+    def _evict(self, key: K) -> None:
+        self.discard(key)
+        self._evicted(key)
 
 
 def stored_name(digest: str) -> str:
@@ -150,16 +153,21 @@ class DiskCache:
             self._discard(name)
             return None
 
-    def write(self, digest: str, data: bytes | bytearray | memoryview) -> None:
-        """A full disk only means that the chunk will be fetched again."""
+    def write(self, digest: str, data: Bytes, used_at: float | None = None) -> None:
+        """A full disk only means that the chunk will be fetched again.
+
+        The file expires by `used_at`, which is now unless it is given, also after a restart.
+        """
         draft = f"{digest}.{threading.get_ident()}"  # a neighbour must not find half a file
         try:
             (self.directory / draft).write_bytes(data)
+            if used_at:
+                os.utime(self.directory / draft, (used_at, used_at))
             (self.directory / draft).replace(self.directory / digest)
         except OSError:
             self._remove(draft)
         else:
-            self._files.put(digest, True, len(data))
+            self._files.put(digest, True, len(data), used_at)
 
     def _link(self, neighbour: Path, digest: str) -> bool:
         try:

@@ -7,9 +7,10 @@ there. Nothing depends on that: a lost chunk is fetched again.
 
 import asyncio
 import contextlib
+import time
 from collections import deque
 from collections.abc import AsyncIterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from kinmul.data.chunks import Bytes
@@ -29,6 +30,7 @@ class Remembered:
 
     data: Bytes
     verified: Verified | None = None  # once a check has read it
+    used_at: float = field(default_factory=time.time)
 
 
 class ChunkMemory:
@@ -42,7 +44,9 @@ class ChunkMemory:
         self._unwritten: dict[str, Remembered] = {}
 
     def get(self, digest: str) -> Remembered | None:
-        return self._recent.get(digest) or self._unwritten.get(digest)
+        if known := self._recent.get(digest) or self._unwritten.get(digest):
+            known.used_at = time.time()
+        return known
 
     def remember(self, digest: str, data: Bytes) -> None:
         """For a chunk that is on the disk. Call it from a thread, since it may write others there."""
@@ -89,5 +93,5 @@ class ChunkMemory:
 
     def _write(self, digest: str) -> None:
         if known := self._unwritten.get(digest):
-            self._disk.write(digest, known.data)
+            self._disk.write(digest, known.data, known.used_at)
             self._unwritten.pop(digest, None)
