@@ -31,6 +31,7 @@ _SETTINGS = {
     # head, and so would all others at once. Its supervisor now chooses the moment.
     "RAY_gcs_rpc_server_reconnect_timeout_s": str(_WEEKS_S),
     "RAY_raylet_liveness_self_check_interval_ms": str(1000 * _WEEKS_S),
+    "grpc_proxy": "",  # none. Not every channel in Ray's processes ignores `http_proxy` by itself
 }
 # glibc reads these only once, and Ray has started its threads before any code of ours runs.
 WORKER_VARIABLES = {
