@@ -50,4 +50,25 @@ The last change to `api/test_earlier_clients.py` had no second reader. It sends 
 For runs of chunks (341e6237), `buckets/test_refusals.py` and `gateway/test_intake.py` only pass a run of one chunk where they passed the chunk: as strict. The archive's rest (f62573ec) only adds tests.
 
 `store/test_late_requests.py` demanded exactly two writes of a small upload, and failed once under load with three. A write that takes over 0.1 s is raced on purpose, and a proxy that delayed writes made it six.
-The test now demands that only the chunk's and the index's digests are written, and that the late chunk adds no write. It passes with that delay too. This change has had no second reader.
+The test now demands that only the chunk's and the index's digests are written, and that the late chunk adds no write. It passes with that delay too. A second reader found it as strict about the late chunk. It no longer bounds the writes of one chunk.
+
+## Workers, transport and tiny jobs
+
+A model that had written none of these changes compared every test that was changed or deleted between 8466f891 and 37d67449. Those that are not listed here or above only gained cases, or followed a signature.
+
+| test | verdict |
+| --- | --- |
+| `blackbox/scenes/screening.py` | **It had become weaker:** half of the hard cohorts met only the sampled screen, and a new draw changed what each seed plays. This reader put the former draws and jobs back, and added a sampled job for each. That has had neither a run nor a further reader. |
+| `blackbox/load.py` | Three in ten thresholded jobs now ask for the sampled screen, so a seed plays other calls than it did. Every answer is judged as before. |
+| `blackbox/check.py`, promise 59; `scenes/pool.py` | As strict. The crowd and its drills are the same, and every read of the crowd is judged. |
+| `client/test_tiny_jobs.py`, `scheduling/test_budgets.py` | The deleted cases went with the listing in a report and with the plan of one task. The crowd keeps its size, and its jobs are now coded. |
+| `scheduling/test_simulated.py` | As strict: a stored plan of one task still meets the faults of the same 400 seeds. |
+| `ledger/test_tiny_jobs.py` | As strict: the same budgets, for a coded job. |
+| `scheduling/test_policies.py`, `test_safeguards.py` | No limit was changed for the slack of sampled tasks (418cd87a), which other jobs do not get. [Its price](the-sampled-screen.md) stays within the promised 60 s in the timed model. |
+| `net/test_http.py` | Stricter: the same cases for both clients. A reader that has stopped was also tried with the real limit, and was cut off after 33 s. |
+| `open_bugs/test_handshakes.py` | Deleted, though what it showed remains: a cancelled request costs its connection. R33's own symptom is now tested, by `test_three_hundred_workers.py` with `--tls`, under the same limits. |
+| `open_bugs/test_summed_loadings.py`, now in `steps/` | Stricter: within 5%, where it was 10%, and in more cases. |
+| `worker/test_chunk_memory.py` | The test of writing in a pause went with that writing. **Nothing then held the expiry of a chunk that is written late,** which was broken. It is mended and tested. |
+| `check/test_independence.py` | As strict. The missing calls are counted before the recording begins, as they were when a chunk was counted on arrival. |
+| `check/mutants.py` | As strict: the mutant of negative raw entries moved to C with its code. |
+| `scheduling/test_outlook.py` | Stricter: each cause must be measured, and a brief wait may not be blamed. |

@@ -24,8 +24,11 @@ class Screener(Caller):
                 pick.choice([0.177, 0.354, 0.5]),
             ]
             code = pick.choice([{}, {}, {"p": 2, "q": 2, "workers": 6, "basis": "monomial"}])
-            code = code | pick.choice([{}, {"screen": "sampled"}])
-            jobs = [self.submit(a, b, reducer="kinship", minimum=min(0.5, each), **code) for each in minima]
+            jobs = [
+                self.submit(a, b, reducer="kinship", minimum=min(0.5, each), **code, **screen)
+                for screen in ({}, {"screen": "sampled"})
+                for each in minima
+            ]
             for job in filter(None, jobs):
                 self.read(job)
                 self.delete(job)
