@@ -64,7 +64,9 @@ A model that had written none of these changes compared every test that was chan
 | `client/test_tiny_jobs.py`, `scheduling/test_budgets.py` | The deleted cases went with the listing in a report and with the plan of one task. The crowd keeps its size, and its jobs are now coded. |
 | `scheduling/test_simulated.py` | As strict: a stored plan of one task still meets the faults of the same 400 seeds. |
 | `ledger/test_tiny_jobs.py` | As strict: the same budgets, for a coded job. |
-| `scheduling/test_policies.py`, `test_safeguards.py` | No limit was changed for the slack of sampled tasks (418cd87a), which other jobs do not get. [Its price](the-sampled-screen.md) stays within the promised 60 s in the timed model. |
+| `scheduling/test_policies.py`, `test_safeguards.py` | No limit was changed for the slack of sampled tasks (418cd87a). For [its price](the-sampled-screen.md), it was then taken out with its test. |
+| `store/test_late_requests.py` (dfea2417) | It failed once under load, because a slow write is raced on purpose. It now names the objects, and demands that the late chunk adds no write. That is as strict about late requests. It no longer bounds the writes before the completion. |
+| `blackbox/scenes/screening.py` (b5f2746d) | Each hard cohort meets both screens, so the full one is held to as much as before. |
 | `net/test_http.py` | Stricter: the same cases for both clients. A reader that has stopped was also tried with the real limit, and was cut off after 33 s. |
 | `open_bugs/test_handshakes.py` | Deleted, though what it showed remains: a cancelled request costs its connection. R33's own symptom is now tested, by `test_three_hundred_workers.py` with `--tls`, under the same limits. |
 | `open_bugs/test_summed_loadings.py`, now in `steps/` | Stricter: within 5%, where it was 10%, and in more cases. |

@@ -398,7 +398,6 @@ POLICIES = {
     "a common cause": ("policies/lateness.py", "if rare or age_s", "if True or age_s", "slow_together"),
     "the pace is measured": ("policies/lateness.py", "pace.update()", "pass", "than_its_forecast"),
     "a first task may fetch": ("policies/lateness.py", " + run.cold * self._fetch_s", "", "fetch_its_inputs"),
-    "new bands take time": ("policies/lateness.py", "SLACK_S + prepare_s", "SLACK_S", "prepare_new_bands"),
     "hung tasks are given up": (
         "policies/lateness.py",
         "HUNG_S = 120.0",

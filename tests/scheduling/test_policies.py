@@ -9,8 +9,6 @@ import pytest
 from msgspec.structs import replace
 
 from kinmul.analyses.above import AboveReducer
-from kinmul.analyses.kinship import KinshipReducer
-from kinmul.analyses.sampling import Sampling
 from kinmul.planning import planner
 from kinmul.planning.memory import LARGEST_SEGMENT
 from kinmul.planning.plan import Request
@@ -177,15 +175,6 @@ def test_a_first_task_may_take_time_to_fetch_its_inputs():
         worker.inputs_at = 2 * world.timing.first_fetch_s
     world.run()
     assert not repeats(world)
-
-
-def test_a_sampled_task_may_take_time_to_prepare_new_bands():
-    sampling, a = Sampling(bits=90, lam=1, mu=1, lines=(), share=0.02), cohort(20_000, 175_000)
-    request = Request(a=a, b=a, reducer=KinshipReducer(0.177, within=True), sampling=sampling)
-    world = Timed(replace(planner.plan(request, pool(6)), block_shape=(1024, 1024)), pool(6))
-    usual_s, extra_s = world.timing.product_s, world.timing.prepare_s
-    slow_down(world.groups[0][:1], 1 + extra_s / usual_s, between=(0.5, 0.5 + usual_s))
-    assert world.run() > 1 and not repeats(world)
 
 
 @pytest.mark.parametrize(("options", "size"), [({}, 6), ({"scheme": "uncoded"}, 3)], ids=["spare", "uncoded"])

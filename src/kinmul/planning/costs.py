@@ -67,9 +67,6 @@ class Timing:
     product_s: float  # of one stripe at one of the first pq points
     check_s: float  # to decode one tile if need be, and to check it
     first_fetch_s: float  # of all that a spare reads for its first stripes
-    prepare_s: float = (
-        0  # what a task of a sampled screen takes longer if both its bands are new to the worker
-    )
 
 
 @dataclass(frozen=True)
@@ -194,8 +191,7 @@ def timing_for(plan: Plan, capacity: Capacity, discount: float = 1) -> Timing:
         check_s += plan.needed * (MESSAGE_S + piece_bytes(plan) / link) + terms * COMBINE / capacity.core_rate
         check_s += entries * MAKE_S + sum(plan.tile_shape) * plan.markers * SKETCH / capacity.core_rate
     rows = sum(side * bands for side, bands in zip(plan.tile_shape, plan.stripe_bands, strict=True))
-    prepare_s = bool(plan.sampling) * sum(plan.tile_shape) * plan.markers * GATHER / capacity.core_rate
-    return Timing(product_s, check_s, 2 * rows * row_bytes(plan.markers) / link + 0.1, prepare_s)
+    return Timing(product_s, check_s, 2 * rows * row_bytes(plan.markers) / link + 0.1)
 
 
 def connecting_s(plan: Plan) -> float:

@@ -82,9 +82,7 @@ class JobScheduler:
         timing = costs.timing(plan, live)
         self._product_s, state.spare_slowness = timing.product_s, costs.spare_slowness(plan, timing)
         state.all_check = costs.outruns_spares(plan, timing)
-        self._lateness = Lateness(
-            state, 2 * timing.product_s, 2 * timing.check_s, 2 * timing.first_fetch_s, 2 * timing.prepare_s
-        )
+        self._lateness = Lateness(state, 2 * timing.product_s, 2 * timing.check_s, 2 * timing.first_fetch_s)
         longest_s = max(LONGEST_BATCH_S, costs.shortest_batch_s(plan) / OWNER_SHARE)
         most = min(largest_batch(plan, typical), typical.threads * max(1, int(longest_s / timing.product_s)))
         if plan.reducer.minimum is None:

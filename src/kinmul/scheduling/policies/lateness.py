@@ -46,12 +46,8 @@ class Pace:
 
 
 class Lateness:
-    def __init__(
-        self, state: JobState, product_s: float, check_s: float, fetch_s: float, prepare_s: float = 0
-    ) -> None:
+    def __init__(self, state: JobState, product_s: float, check_s: float, fetch_s: float) -> None:
         self._state = state
-        # A band is prepared once for many tasks, so the usual pace leaves that out.
-        self._slack_s = SLACK_S + prepare_s
         self._guesses = {"product": product_s, "tile": check_s}
         self._fetch_s = fetch_s
         self._paces: dict[tuple[str, bool], Pace] = {}
@@ -150,7 +146,7 @@ class Lateness:
 
     def _limit_s(self, run: Run, factor: float = 1) -> float:
         patience = min(factor * 2.0**run.attempt, MOST_PATIENCE)
-        return (FACTOR * self._pace(run).usual_s * self._size(run) + self._slack_s) * patience
+        return (FACTOR * self._pace(run).usual_s * self._size(run) + SLACK_S) * patience
 
     def _size(self, run: Run) -> float:
         """How many ordinary products a task counts as: parity costs more, and a spare also has to check."""
