@@ -60,6 +60,8 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [Quality control, and what stands out among pairs](quality-control.md)
 - [Telling contamination from ancestry](heterozygous-outliers.md)
 - [What missing calls do to a matrix and to its components](undefined-and-rescaled-entries.md)
+- [Screening by a sample of the markers](the-sampled-screen.md)
+- [Checking the sampled screen](checking-the-sampled-screen.md)
 
 ## PCA and PC-Relate
 
@@ -104,6 +106,10 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [The browser makes the heat map](the-heat-map.md)
 - [Downloads from the web page](downloads-from-the-web-page.md)
 - [One summary of a result, for the command, Python and the page](one-summary-of-a-result.md)
+- [A bed is read while it is sent](a-bed-is-read-while-it-is-sent.md)
+- [The draft: saving a table while its job runs](the-draft.md)
+- [The way of an entry](the-way-of-an-entry.md)
+- [Writing lists and matrices in bounded memory](writing-in-bounded-memory.md)
 
 ## Stored cohorts and sharing
 
@@ -164,6 +170,8 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [Where a worker's memory went](where-a-workers-memory-went.md)
 - [A host with less memory than it declared](a-host-short-of-memory.md)
 - [Upgrading one node at a time](upgrades-without-downtime.md)
+- [One worker fills a big machine](one-worker-fills-a-machine.md)
+- [Cheaper bytes between workers](cheap-bytes-between-workers.md)
 
 ## The ledger
 
