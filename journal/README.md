@@ -220,6 +220,7 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [The third design beside the second, until the answer is read](the-third-design-until-read.md)
 - [The figures from file to file](the-figures-from-file-to-file.md), and why our earlier ratio to plink2's PCA was too high
 - [Work that was done three times](work-that-was-done-three-times.md)
+- [The whole table and the sampled screen, in turn with 5be2bace](the-whole-table-in-turn.md)
 - [The figures that were asked for, and those that were measured](figures-asked-and-measured.md)
 - [What makes the tail under traffic](traffic-on-the-reference-pool.md)
 - [What a pool of a thousand costs its coordinators and Ray](a-thousand-workers.md)
