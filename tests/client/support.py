@@ -65,7 +65,7 @@ def run(env: dict[str, str], *arguments: object, status: int = 0) -> subprocess.
     """The `kinmul` command, which must exit with `status` and never with a traceback."""
     command = [*KINMUL, *map(str, arguments)]
     done = subprocess.run(command, env=os.environ | env, capture_output=True, text=True, timeout=300)
-    assert done.returncode == status, done.stderr
+    assert done.returncode == status, f"it exited with {done.returncode}: {done.stderr}"
     assert "Traceback" not in done.stderr
     return done
 

@@ -56,7 +56,8 @@ class Service(Workers):
 @pytest.mark.parametrize("method", ["gcta", "vanraden"])
 async def test_a_plan_has_the_workers_checksum_and_is_not_made_from_a_spoilt_sum(method):
     asked = Request(a=COHORT, b=COHORT, reducer=GrmReducer(within=True, method=method))
-    resolved, rows = SimpleNamespace(user="ann", request=lambda _: asked), np.arange(COHORT.samples)
+    resolved = SimpleNamespace(user="ann", request=lambda _: asked, asked=SimpleNamespace(screen="auto"))
+    rows = np.arange(COHORT.samples)
     with pytest.raises(Unavailable, match="added up"):
         await admission._request(Service(faulty=True), resolved)
     request, _ = await admission._request(Service(faulty=False), resolved)

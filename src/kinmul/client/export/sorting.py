@@ -9,7 +9,7 @@ from collections.abc import Iterable, Iterator
 from io import BufferedRandom
 from itertools import chain, islice, pairwise
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
 import numpy as np
 from numpy.typing import NDArray
@@ -43,7 +43,8 @@ def ordered(parts: Iterable[Records], folder: Path | None) -> Iterator[Records]:
         return
     dtype, threads = first[0][0].dtype, threads_for(_COPIES * RUN_BYTES)
     block, written, end = max(1, BLOCK_BYTES // dtype.itemsize), [], 0
-    with tempfile.TemporaryFile(dir=folder) as scratch:
+    unnamed: object = tempfile.TemporaryFile(dir=folder)  # noqa: SIM115  Windows gives a wrapper of the file
+    with cast(BufferedRandom, unnamed) as scratch:
         for run in in_order(_sorted, chain((first.pop(0) for _ in range(2)), runs), threads):
             scratch.write(run.view(np.uint8).data)
             written.append(_Run(end, len(run), run["row"][::block].copy()))
