@@ -27,6 +27,33 @@ The download has all but vanished behind the job, and the upload is a third shor
 The kernel alone needs 10.9 s on these cores, so the whole wait is about 1.5 times its roofline. The rest is the upload, which still precedes the job, and the job's first fetch and last round.
 This disk wrote 1.4 to 2.5 GB/s, so the cores set the limit, and the aim for a slow disk was not tested. We do not know why the third round's job took 18.4 s on the disk.
 
+The aims were set for Zen 5, so b040ceab also ran on 32 such cores, with the folder in memory. numpy took 70.3 s.
+
+| round | 5be2bace | now |
+| --- | --- | --- |
+| 1 | 18.6 (3.8 + 7.4 + 7.4) | 13.6 (3.3 + 8.5 + 1.8) |
+| 2 | 19.0 (3.8 + 7.2 + 8.0) | 10.2 (2.2 + 6.6 + 1.4) |
+| 3 | 17.3 (3.7 + 6.8 + 6.8) | 13.5 (2.3 + 9.0 + 2.2) |
+
+That is **5.2 times numpy, and 6.9 at best, where the aim was 8.** With the quicker kernel, the download no longer ends with the job. We do not know why the job varies so much.
+
+## The README's smaller rows
+
+At b040ceab, on the AVX2 cores and their disk. The host was busy in 5be2bace's first round.
+
+| case | 5be2bace | now |
+| --- | --- | --- |
+| related pairs of 30,000 | 10.5, 9.3, 7.8 | 7.0, 7.0, 6.6 |
+| table of 16,000² | 9.8, 6.3, 6.4 | 5.5, 6.2, 6.3 |
+| matrix of 10,000 | 11.0, 9.1, 8.4 | 9.2, 8.6, 8.5 |
+| table of 2,000² | 1.87, 1.53, 1.43 | 1.53, 1.58, 1.81 |
+| the 379 real people | 1.18, 1.09, 1.02 | 1.12, 1.03, 1.32 |
+| `qc` of 30,000 | 1.06, 1.05, 0.90 | **1.16, 1.15, 1.16** |
+
+The table of 16,000² has gained next to nothing: its job grew by what its download lost. `qc` is a tenth of a second slower, and was not profiled. The two small jobs may be slower too.
+Exact PCA of 20,000 ran on Zen 5: 33.8, 34.9 and 35.1 s at 5be2bace, and 35.5, 31.5 and 27.5 s now. **That is far from half,** and less than [was measured on AVX2](work-that-was-done-three-times.md).
+VCF, PC-Relate, `--approx` and Zarr output were not timed.
+
 ## Related pairs of 100,000 x 175,000, with 1% missing
 
 At b040ceab. Seconds, as upload + job, and then the CPU-seconds of the tasks. Both versions wrote the same bytes at 0.0442. 5be2bace ran only there, since its product does not depend on the threshold.

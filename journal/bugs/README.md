@@ -28,6 +28,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N2181 | [A thresholded table must fit the client's memory](N2181-a-thresholded-table-must-fit-in-memory.md) | a testing model |
 | N2180 | [A slow but steady reader is cut off again and again](N2180-a-slow-reader-is-cut-off.md) | a testing model |
 | N2220 | [Ray's processes call the proxy that a node's environment names](N2220-rays-metrics-call-the-proxy.md) | a testing model |
+| N2101 | [A command that has asked the store can abort as it exits](N2101-a-command-aborts-as-it-exits.md) | the suite |
 | N2100 | [A moved folder of `kinmul up` passes for a copy if its ledger's port is taken](N2100-a-moved-folder-with-a-taken-port-is-a-copy.md) | CI |
 | N2064 | [A paragraph says "1 principal components", and `verify` calls a missing `.kin0` an unreadable table](N2064-one-components.md) | a testing model |
 | N2063 | [A plain job uses a cohort that was filled by a guess, and says nothing](N2063-a-plain-job-hides-a-guess.md) | a testing model |

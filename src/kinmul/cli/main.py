@@ -124,7 +124,29 @@ def _tune_for_one_command() -> None:
             mallopt(option, value)
 
 
+def _leave(statuses: list[int]) -> None:
+    """Ends a command that has used the S3 library, without taking the interpreter apart.
+
+    That library's threads cannot be joined, and one that calls into a dying interpreter aborts the process.
+    """
+    if statuses and "obstore" in sys.modules:
+        sys.stdout.flush()
+        sys.stderr.flush()
+        os._exit(statuses[0])
+
+
 def main() -> None:
+    statuses: list[int] = []
+    atexit.register(_leave, statuses)  # before the command's own handlers, so that it runs after them
+    try:
+        _run()
+    except SystemExit as leaving:
+        if isinstance(leaving.code, int) and sys.argv[1:2] not in (["up"], ["node"]):
+            statuses.append(leaving.code)
+        raise
+
+
+def _run() -> None:
     _open_closed_streams()
     # Every command brings its own threads, and BLAS's would spin for a second of CPU on being started.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
