@@ -232,6 +232,7 @@ class Config(Section, frozen=True, kw_only=True):
     nodes: tuple[Node, ...]  # workers need not be listed
     secrets: Secrets
     bucket: str = "kinmul"
+    shared_machines: bool = False  # the services run beside the workers, as `kinmul init --machines` has them
     tls: Tls | None = None  # for the API, the gateways, the ledger and the store; see `net/tls.py`
     pool_tls: Tls | None = None  # for Ray and the workers; each node is issued its own when it starts
     worker: WorkerSettings = WorkerSettings()

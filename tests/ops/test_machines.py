@@ -47,10 +47,39 @@ def test_three_ledgers_get_an_etcd_each_and_an_own_store_needs_no_node(tmp_path)
     assert config.nodes_of("store") == ()
 
 
+@pytest.mark.parametrize("count", [3, 4, 5, 8])
+def test_any_one_of_the_machines_that_hold_every_role_may_be_lost(tmp_path, count):
+    needs.ceph()
+    machines = [f"m{number}" for number in range(count)]
+    done = init(tmp_path / "c.toml", "--machines", ",".join(machines))
+    assert done.returncode == 0 and "account of their own" in done.stderr
+    config = load(tmp_path / "c.toml")
+    assert load(tmp_path / "c.pool.toml").shared_machines
+    assert [node.host for node in config.nodes_of("store")] == machines
+    assert sorted(node.host for node in config.gateways) == machines
+    for role, least in {"ledger": 3, "etcd": 3, "head": 2, "coordinator": 2}.items():
+        hosts = [node.host for node in config.nodes_of(role)]
+        assert len(set(hosts)) == len(hosts) >= least
+
+
+def test_on_shared_machines_a_role_can_be_placed_by_hand_or_be_the_operators_own(tmp_path):
+    own = "external.store_endpoint=https://s3.example"
+    assert (
+        init(tmp_path / "c", "--machines", "a,b,c", "--coordinator", "b:8000,d", "--set", own).returncode == 0
+    )
+    config = load(tmp_path / "c")
+    assert [node.host for node in config.gateways] == ["b", "d", "a", "c"]
+    assert config.nodes_of("store") == ()
+
+
 @pytest.mark.parametrize(
     ("options", "complaint"),
     [
         (["--head", "a"], "pass --ledger"),
+        (["--machines", "a,b"], "three or more different"),
+        (["--machines", "a,b,c,a"], "three or more different"),
+        (["--machines", "a,b,c:7000"], "without ports"),
+        (["--machines", "a,b,c", "--host", "a"], "not both"),
         (["--host", "a", "--ledger", "a,b"], "at least 3 etcd"),
         (["--host", "a", "--head", "a:7001"], "coordinator-0 takes 3 ports"),
         (["--host", "a", "--head", "a:b"], "neither HOST nor HOST:PORT"),

@@ -89,6 +89,10 @@ def up(
 
 def init(
     out: Annotated[Path, typer.Option(help="The file to write. It holds the cluster's secrets.")],
+    machines: Annotated[
+        list[str] | None,
+        typer.Option(metavar="HOST,...", help="Three or more that run the workers and all other roles too."),
+    ] = None,
     coordinator: Annotated[list[str] | None, _hosts("Serves the API.")] = None,
     head: Annotated[list[str] | None, _hosts("Ray's head; a second one stands by.")] = None,
     ledger: Annotated[list[str] | None, _hosts("PostgreSQL; three replicate.")] = None,
@@ -135,8 +139,15 @@ def init(
         "gateway": gateway,
     }
     addresses = {role: _split(hosts) for role, hosts in given.items()}
+    shared = _split(machines)
     config = layout.on_machines(
-        addresses, host, drivers=drivers, tls=tls, names=api_name or [], settings=settings or []
+        addresses,
+        host,
+        machines=shared,
+        drivers=drivers,
+        tls=tls,
+        names=api_name or [],
+        settings=settings or [],
     )
     rules = firewall.rules(config, _split(worker_network))
     configure.save_with_pool(config, out)
@@ -146,9 +157,11 @@ def init(
         file = pool if one.role == "head" else out
         _say(f"  on {one.host}: kinmul node {one.role} --config {file} --dir DIR --name {one.name}")
     if not config.external.ray_address:
-        _say(f"  on the others: kinmul node worker --config {pool} --dir DIR")
+        _say(f"  on {'each' if shared else 'the others'}: kinmul node worker --config {pool} --dir DIR")
+    if shared:
+        _say(f"Run the heads and workers under an account of their own, which cannot read {out}.")
     _say(f"Every machine needs the firewall rules: nft -f {nft}")
-    if not worker_network:
+    if not (worker_network or shared):
         _say("Without --worker-network they shut the workers out, until you add their network in that file.")
     _say(f"Users need KINMUL_URL={','.join(layout.urls(config))}; the first token is admin_token in {out}.")
     if config.tls:

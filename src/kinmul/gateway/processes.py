@@ -5,20 +5,20 @@ import select
 import socket
 import threading
 
-from kinmul.config import Node
+from kinmul.config import Config, Node
 from kinmul.net.listener import BACKLOG
 
-MOST_BESIDE_A_COORDINATOR, MOST_ON_ITS_OWN = 4, 16
+MOST_BESIDE_OTHER_ROLES, MOST_ON_ITS_OWN = 4, 16
 
 
-def count(node: Node) -> int:
+def count(config: Config, node: Node) -> int:
     cores = len(os.sched_getaffinity(0))
-    if node.role == "gateway":
+    if node.role == "gateway" and not config.shared_machines:
         return min(cores, MOST_ON_ITS_OWN)
-    return max(1, min(cores // 2, MOST_BESIDE_A_COORDINATOR))
+    return max(1, min(cores // 2, MOST_BESIDE_OTHER_ROLES))
 
 
-def fork(node: Node) -> tuple[bool, socket.socket]:
+def fork(config: Config, node: Node) -> tuple[bool, socket.socket]:
     """Returns in each process whether it is the first, and its own socket. Call it before any thread starts.
 
     The system spreads connections over the sockets. All end when one does, and the node starts them again.
@@ -26,7 +26,7 @@ def fork(node: Node) -> tuple[bool, socket.socket]:
     family = socket.AF_INET6 if ":" in node.host else socket.AF_INET
     links: list[socket.socket] = []
     is_first = True
-    for _ in range(count(node) - 1):
+    for _ in range(count(config, node) - 1):
         near, far = socket.socketpair()
         if not (is_first := bool(os.fork())):
             for each in near, *links:

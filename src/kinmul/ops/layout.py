@@ -98,6 +98,7 @@ def on_machines(
     addresses: Mapping[Role, Sequence[str]],
     rest: str | None,
     *,
+    machines: Sequence[str] = (),
     drivers: int,
     tls: bool | None,
     names: list[str],
@@ -105,11 +106,16 @@ def on_machines(
 ) -> Config:
     """The configuration for `kinmul init`.
 
-    An address is HOST or HOST:PORT. Roles without one go to `rest`. The certificate also covers `names`.
+    An address is HOST or HOST:PORT. Roles without one go to `rest`, or are spread over `machines`, which also
+    run the workers. The certificate also covers `names`.
     """
     addresses = dict(addresses)
-    config = configure.fresh([])
+    config = replace(configure.fresh([]), shared_machines=bool(machines))
     external = configure.with_settings(config, (one for one in settings if one.startswith("external.")))
+    if machines and rest:
+        raise NodeFailed("pass either --host or --machines, not both")
+    if machines:
+        addresses |= _spread(external, machines, addresses)
     for role in _without_external(external, _SINGLE):
         addresses[role] = addresses[role] or ([rest] if rest else [])
     if len(addresses["ledger"]) > 1:
@@ -123,6 +129,29 @@ def on_machines(
     _require_valid(config)
     _require_secrets_beyond_rays_reach(config)
     return config
+
+
+def _spread(
+    config: Config, machines: Sequence[str], given: Mapping[Role, Sequence[str]]
+) -> dict[Role, Sequence[str]]:
+    """Returns machines for the roles that were not `given` any, so that any one machine may be lost.
+
+    Every machine has a node of the store, and a gateway. Ceph's monitors are on the first three, so the
+    ledgers take the last ones. A machine of a large cluster then holds at most one of the two leaders.
+    """
+    if len(set(machines)) < max(3, len(machines)) or any(":" in machine for machine in machines):
+        raise NodeFailed("--machines takes three or more different hosts, without ports")
+    coordinators = given["coordinator"] or [machines[3 % len(machines)], machines[2]]
+    with_gateway = {address.partition(":")[0] for address in coordinators}
+    places: dict[Role, Sequence[str]] = {
+        "store": machines,
+        "ledger": machines[-_REPLICATED["ledger"] :],
+        "head": machines[:2],
+        "coordinator": coordinators,
+        "gateway": [machine for machine in machines if machine not in with_gateway],
+    }
+    needed = _without_external(config, dict.fromkeys(places, 1))
+    return {role: given[role] or places[role] for role in needed}
 
 
 def url(config: Config, node: Node) -> str:

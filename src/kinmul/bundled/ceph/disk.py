@@ -155,7 +155,8 @@ class Disk:
 
     def format_osd(self, ceph: Ceph) -> None:
         def fill(folder: Path) -> None:
-            size = self._wanted_size() or _whole_mib(0.9 * self._free() - RESERVE_BYTES)
+            share = 0.45 if self._config.shared_machines else 0.9  # workers may take half of the disk
+            size = self._wanted_size() or _whole_mib(share * self._free() - RESERVE_BYTES)
             with (
                 (folder / self._block.name).open("wb") as block,
                 (folder / self._index.name).open("wb") as index,

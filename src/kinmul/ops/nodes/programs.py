@@ -51,7 +51,7 @@ def gateway(setup: Setup) -> None:
 
     logs.configure(setup.node.name, "gateway")
     _collect_rarely()
-    is_first, port = processes.fork(setup.node)
+    is_first, port = processes.fork(setup.config, setup.node)
     uvloop.run(serve(setup.config, setup.node, setup.node_start, port, PRIVATE, is_first))
 
 

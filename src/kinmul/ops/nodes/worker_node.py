@@ -6,6 +6,7 @@ moment and for its turn, unless one of them has ended.
 
 import contextlib
 import logging
+import os
 import random
 import secrets
 import signal
@@ -35,6 +36,9 @@ _TURN_PROBE_S = 0.5  # while other nodes wait for this one
 _QUIET_CORES = 0.5  # for each worker. A node that uses less has little work to lose
 _BUSY_S = 300  # after which a node moves however busy it is
 _FAILED_STARTS = 5
+_NICENESS_BESIDE_SERVICES = (
+    5  # a service's thread then counts as three of a worker's, and as 28 that multiply
+)
 
 
 def run(config: Config, node: Node, directory: Path) -> None:
@@ -43,6 +47,8 @@ def run(config: Config, node: Node, directory: Path) -> None:
     log.info(
         "Workers: %d, each with %.3g cores and %d MiB.", node.workers, share.cores, share.memory_bytes >> 20
     )
+    if config.shared_machines:
+        os.nice(_NICENESS_BESIDE_SERVICES)
     for folder in former_workers(node, directory):
         empty_cache(folder)  # nobody would expire it
     for name in node.worker_names:
