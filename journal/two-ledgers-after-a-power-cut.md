@@ -1,5 +1,7 @@
 # Why two ledgers cannot go on after a power cut
 
+This still holds for three ledger nodes. [Four](four-ledgers.md) go on without one.
+
 **Problem.** After a power cut, two of three ledger nodes elect nobody ([N1380](bugs/N1380-two-ledger-nodes-wait-for-the-third.md)). Two store nodes do go on, since [the ledger vouches for them](when-a-store-node-may-join.md#the-ledger-as-a-witness). We hoped that the numbers which others remember could do the same for the ledger.
 
 ## Two histories that leave the same bytes

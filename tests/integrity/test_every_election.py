@@ -1,7 +1,8 @@
-"""Three replicas of the ledger, in every order of stops, crashes, old and empty disks, starts and elections.
+"""The replicas of the ledger, in every order of stops, crashes, old and empty disks, starts and elections.
 
 The elections use the real rules. A log is a tuple of records, each a timeline and a change, or 0 for none.
 etcd is taken to have forgotten how far the log had come, and the store's marks are left out too.
+The tests here are of three replicas, and test_four_ledgers.py has those of four.
 """
 
 import itertools
@@ -9,11 +10,11 @@ from typing import NamedTuple
 
 import pytest
 
-from kinmul.bundled.postgres import losses, promotion
+from kinmul.bundled.postgres import growing, losses, promotion
 from kinmul.ledger.replicas.positions import Standby
 
 CHANGES, LAST_TIMELINE = 2, 4
-NAMES = "abc"
+NAMES = "abcd"
 FIRST_LOG = ((2, 0),)
 
 
@@ -22,6 +23,8 @@ class Replica(NamedTuple):
     log: tuple = FIRST_LOG
     suspect: bool = False
     forgetful: bool = False  # it is on an old or an empty disk, and has not caught up
+    listed: int = 3  # how many replicas its configuration lists
+    has_held_data: bool = True
 
     @property
     def changes(self):
@@ -29,7 +32,13 @@ class Replica(NamedTuple):
 
     @property
     def vote(self):
-        return Standby((self.log[-1][0], len(self.log)), self.suspect) if self.log else losses.EMPTY
+        if not self.log:
+            return losses.EMPTY
+        return Standby((self.log[-1][0], len(self.log)), self.suspect, listed=self.listed)
+
+    @property
+    def disk(self):
+        return "data" if self.log else "emptied" if self.has_held_data else "new"
 
 
 class State(NamedTuple):
@@ -58,28 +67,48 @@ def faults(state, index, bad_disks):
 
 
 def elections(state, index):
-    standbys = {
-        name: node.vote for name, node in zip(NAMES, state.nodes, strict=True) if node.role == "standby"
-    }
-    for names in (*itertools.combinations(standbys, 2), standbys):
-        voters, own = {name: standbys[name] for name in names}, NAMES[index]
-        if promotion.choose(own, voters, 3) == own and not losses.possible_loss(voters, NAMES, (0, 0)):
+    own, listed = NAMES[index], NAMES[: state.nodes[index].listed]
+    standbys = {name: node for name, node in zip(listed, state.nodes, strict=False) if node.role == "standby"}
+    empty = growing.empty_voters({name: node.disk for name, node in standbys.items()}, listed)
+    votes = {name: node.vote for name, node in standbys.items() if node.log or name in empty}
+    for names in (each for size in (2, 3, 4) for each in itertools.combinations(votes, size)):
+        voters = {name: votes[name] for name in names}
+        is_chosen = promotion.choose(own, voters, len(listed)) == own
+        if is_chosen and not losses.possible_loss(voters, listed, (0, 0)):
             nodes = [
                 each._replace(role="deposed") if each.role == "primary" else each for each in state.nodes
             ]
             after = state._replace(nodes=tuple(nodes), timeline=state.timeline + 1)
             log = *nodes[index].log, (after.timeline, 0)
             yield after.changing(index, role="primary", log=log, suspect=False, forgetful=False)
+            return
+
+
+def may_copy(state, index):
+    """Any one of the others may fail to answer."""
+    names = NAMES[: state.nodes[index].listed]
+    if not growing.is_newcomer(NAMES[index], names):
+        return True
+    others = dict(zip(names[:-1], state.nodes, strict=False))
+    primary = next(name for name in others if others[name].role == "primary")
+    listed = {name: node.listed * bool(node.log) for name, node in others.items()}
+    return any(not growing.awaited(each, primary) for each in (listed, *(listed | {n: 0} for n in others)))
 
 
 def following(state, index, primary):
-    """The primary answers, and confirms, once a standby has all of its log."""
+    """The primary answers, and confirms, once enough of the standbys that it lists have all of its log."""
     node = state.nodes[index]
-    if not (node.changes & state.confirmed) - primary.changes:  # or else `losses.holds_more` keeps the disk
-        after = state.changing(index, log=primary.log, suspect=False, forgetful=False)
-        yield after._replace(
+    if (node.changes & state.confirmed) - primary.changes:  # `losses.holds_more` keeps the disk
+        return
+    if not (node.log or may_copy(state, index)):
+        return
+    after = state.changing(index, log=primary.log, suspect=False, forgetful=False, has_held_data=True)
+    level = sum(each.role == "standby" and each.log == primary.log for each in after.nodes[: primary.listed])
+    if level >= primary.listed // 2:
+        after = after._replace(
             confirmed=state.confirmed | primary.changes, served_without=state.confirmed - primary.changes
         )
+    yield after
 
 
 def steps_from(state, bad_disks, thawing):
@@ -102,14 +131,20 @@ def every_state(bad_disks, *, thawing=False):
     return reachable(lambda state: steps_from(state, bad_disks, thawing))
 
 
-def reachable(steps):
-    waiting, known = [State()], set()
+def unnamed(state):
+    """The first three replicas obey the same rules, so their names do not matter."""
+    return state._replace(nodes=(*sorted(state.nodes[:3]), *state.nodes[3:]))
+
+
+def reachable(steps, first=None, same=unnamed):
+    """Yields every state that `steps` can lead to, but only one of those for which `same` gives the same."""
+    waiting, known = [first or State()], set()
     for state in waiting:
         yield state
         for after in steps(state):
-            if (unnamed := after._replace(nodes=tuple(sorted(after.nodes)))) not in known:
-                known.add(unnamed)
-                waiting.append(unnamed)
+            if (key := same(after)) not in known:
+                known.add(key)
+                waiting.append(after)
 
 
 def test_with_one_bad_disk_at_a_time_no_primary_serves_without_a_confirmed_change():

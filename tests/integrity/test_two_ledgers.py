@@ -16,7 +16,6 @@ from tests.integrity.test_every_election import (
     reachable,
     steps_from,
 )
-from tests.open_bugs.marker import BugShows, open_bug
 
 
 def witnessed_steps(state, *, may_be_away):
@@ -41,10 +40,9 @@ def vouching_loses_a_change(*, may_be_away):
     return any(each.served_without for each in states)
 
 
-@open_bug("N1380")
-def test_two_sound_replicas_elect_a_primary_after_a_power_cut():
-    if not any(elections(State((Replica(suspect=True), Replica(suspect=True), Replica("down"))), 0)):
-        raise BugShows
+def test_two_sound_replicas_of_three_elect_no_primary_after_a_power_cut():
+    """N1380, which is a stated limit of three replicas. The next test shows why."""
+    assert not any(elections(State((Replica(suspect=True), Replica(suspect=True), Replica("down"))), 0))
 
 
 def test_whatever_those_two_and_the_witness_hold_they_could_also_hold_after_a_loss():

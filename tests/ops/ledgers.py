@@ -44,12 +44,17 @@ class Ledgers:
     """`confirmed` holds every number whose insertion into the table `facts` was acknowledged."""
 
     def __init__(self, config: Config, root: Path) -> None:
-        self.config, self.root = config, root
-        self.replicas, self.etcds = config.nodes_of("ledger"), config.nodes_of("etcd")
+        self.root = root
         self.processes: dict[Node, subprocess.Popen[bytes]] = {}
         self.confirmed: set[int] = set()
         self._numbers = itertools.count(1)
-        save_config(config, root / "cluster.toml")
+        self.reconfigure(config)
+
+    def reconfigure(self, config: Config) -> None:
+        """A running node does not read the file again."""
+        self.config = config
+        self.replicas, self.etcds = config.nodes_of("ledger"), config.nodes_of("etcd")
+        save_config(config, self.root / "cluster.toml")
 
     def start(self, *nodes: Node) -> None:
         for node in nodes:
@@ -75,6 +80,11 @@ class Ledgers:
         for node in nodes:
             self.processes.pop(node).wait()
         until("the processes to end", lambda: not any(map(alive, family)))
+
+    def stop(self, node: Node) -> None:
+        """In order, as an operator would."""
+        self.processes[node].terminate()
+        assert self.processes.pop(node).wait(TIMEOUT_S) == 0
 
     def cut_off(self, *standbys: Node) -> None:
         """Freezes them and ends their streams, so that not even their sockets get what is written next."""

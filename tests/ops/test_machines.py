@@ -39,9 +39,10 @@ def test_tls_is_on_beyond_loopback_unless_declined(tmp_path):
     assert [load(tmp_path / name).tls is not None for name in cases] == [True, False, False]
 
 
-def test_three_ledgers_get_an_etcd_each_and_an_own_store_needs_no_node(tmp_path):
+@pytest.mark.parametrize("ledgers", ["a,b,c", "a,b,c,d"])
+def test_three_ledgers_get_an_etcd_each_and_an_own_store_needs_no_node(tmp_path, ledgers):
     own = "external.store_endpoint=https://s3.example"
-    assert init(tmp_path / "c", "--host", "a", "--ledger", "a,b,c", "--set", own).returncode == 0
+    assert init(tmp_path / "c", "--host", "a", "--ledger", ledgers, "--set", own).returncode == 0
     config = load(tmp_path / "c")
     assert [node.host for node in config.nodes_of("etcd")] == ["a", "b", "c"]
     assert config.nodes_of("store") == ()
@@ -57,7 +58,7 @@ def test_any_one_of_the_machines_that_hold_every_role_may_be_lost(tmp_path, coun
     assert load(tmp_path / "c.pool.toml").shared_machines
     assert [node.host for node in config.nodes_of("store")] == machines
     assert sorted(node.host for node in config.gateways) == machines
-    for role, least in {"ledger": 3, "etcd": 3, "head": 2, "coordinator": 2}.items():
+    for role, least in {"ledger": min(count, 4), "etcd": 3, "head": 2, "coordinator": 2}.items():
         hosts = [node.host for node in config.nodes_of(role)]
         assert len(set(hosts)) == len(hosts) >= least
 

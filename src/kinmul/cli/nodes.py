@@ -95,9 +95,9 @@ def init(
     ] = None,
     coordinator: Annotated[list[str] | None, _hosts("Serves the API.")] = None,
     head: Annotated[list[str] | None, _hosts("Ray's head; a second one stands by.")] = None,
-    ledger: Annotated[list[str] | None, _hosts("PostgreSQL; three replicate.")] = None,
+    ledger: Annotated[list[str] | None, _hosts("PostgreSQL; give four to replicate it.")] = None,
     store: Annotated[list[str] | None, _hosts("One serves a folder; three or more run Ceph.")] = None,
-    etcd: Annotated[list[str] | None, _hosts("Default: beside each replicated ledger.")] = None,
+    etcd: Annotated[list[str] | None, _hosts("Default: beside three replicated ledgers.")] = None,
     gateway: Annotated[
         list[str] | None, _hosts("Carries uploads and results, as each coordinator does.")
     ] = None,

@@ -30,6 +30,8 @@ DEFAULT_PORTS: dict[Role, int] = {
     "gateway": 7002,
 }
 _REPLICATED: dict[Role, int] = {"etcd": 3, "ledger": 3, "store": 3, "head": 2, "coordinator": 2}
+# The fewest that elect a primary after a power cut without one of them. `kinmul up` has only one machine.
+_LEDGERS = 4
 _SINGLE: dict[Role, int] = {"ledger": 1, "store": 1, "head": 1, "coordinator": 1}
 
 
@@ -119,7 +121,9 @@ def on_machines(
     for role in _without_external(external, _SINGLE):
         addresses[role] = addresses[role] or ([rest] if rest else [])
     if len(addresses["ledger"]) > 1:
-        addresses["etcd"] = addresses["etcd"] or [address.split(":")[0] for address in addresses["ledger"]]
+        beside = [address.split(":")[0] for address in addresses["ledger"]]
+        # A fourth etcd node would outlive no more faults than three do.
+        addresses["etcd"] = addresses["etcd"] or (beside[:3] if len(beside) == _LEDGERS else beside)
     nodes = (node for role in addresses for node in _addressed(role, addresses[role]))
     config = replace(config, nodes=tuple(_with_drivers(node, drivers) for node in nodes))
     hosts = [node.host for node in config.nodes]
@@ -145,7 +149,7 @@ def _spread(
     with_gateway = {address.partition(":")[0] for address in coordinators}
     places: dict[Role, Sequence[str]] = {
         "store": machines,
-        "ledger": machines[-_REPLICATED["ledger"] :],
+        "ledger": machines[-_LEDGERS:],
         "head": machines[:2],
         "coordinator": coordinators,
         "gateway": [machine for machine in machines if machine not in with_gateway],

@@ -2,7 +2,8 @@
 
 A confirmed commit is on a majority of the nodes. So the candidate must be level with enough nodes to meet
 any majority, and they must have stopped following the old primary, which can then confirm nothing more.
-A suspect node may have returned on an old disk, so it takes one node more. If more disks than one have
+A suspect node may have returned on an old disk, so it takes one node more. After a power cut all are suspect:
+a ledger of three then needs all its nodes, and a ledger of four needs any three. If more disks than one have
 forgotten, no election can help, and `losses` has the candidate wait for the operator.
 """
 
@@ -16,7 +17,7 @@ import time
 from collections.abc import Collection, Mapping
 from pathlib import Path
 
-from kinmul.bundled.postgres import damage, leases, losses, patroni, timelines
+from kinmul.bundled.postgres import damage, growing, leases, losses, patroni, timelines
 from kinmul.bundled.postgres.etcd import Etcd
 from kinmul.bundled.postgres.server import Server
 from kinmul.config import Config, Node, load
@@ -44,13 +45,15 @@ def choose(candidate: str, voters: Mapping[str, Standby], nodes: int) -> str | N
     """Who may be promoted: the candidate if it is level with the best. None without a quorum."""
     if candidate not in voters or not is_quorum(voters.values(), nodes):
         return None
-    return max(voters, key=lambda name: (voters[name].position, name == candidate))
+    best = max(voters, key=lambda name: (voters[name].position, voters[name].listed, name == candidate))
+    is_outgrown = any(voter.listed > nodes for voter in voters.values())  # see growing.py
+    return None if best == candidate and is_outgrown else best
 
 
 def awaited_loss(config: Config, etcd: Etcd) -> str | None:
     """The loss for which an election waits, as a command on any machine can see it."""
     nodes = config.nodes_of("ledger")
-    reached, voters = losses.confirmed(etcd), _empty_voters(etcd)
+    reached, voters = losses.confirmed(etcd), _empty_voters(config, etcd)
     for node in nodes:
         if (standby := positions.standby(config, node)) and standby.idle:
             voters[node.name] = standby
@@ -108,8 +111,9 @@ def accept_loss(config: Config) -> str | None:
     return loss
 
 
-def _empty_voters(etcd: Etcd) -> dict[str, Standby]:
-    return {name: losses.EMPTY for name, disk in leases.disks(etcd).items() if disk != "data"}
+def _empty_voters(config: Config, etcd: Etcd) -> dict[str, Standby]:
+    names = [node.name for node in config.nodes_of("ledger")]
+    return dict.fromkeys(growing.empty_voters(leases.disks(etcd), names), losses.EMPTY)
 
 
 def _may_begin_anew(etcd: Etcd, directory: Path, own: Standby, reached: Position) -> bool:
@@ -169,7 +173,7 @@ def main(directory: Path, name: str) -> None:
             for node in () if polling else nodes.values():
                 threading.Thread(target=_poll, args=(config, nodes[name], node, votes), daemon=True).start()
             polling = True
-            voters = _empty_voters(etcd) | {each: vote for each, vote in votes.items() if vote}
+            voters = _empty_voters(config, etcd) | {each: vote for each, vote in votes.items() if vote}
             voters = {each: vote for each, vote in voters.items() if each in witnesses}
             chosen = choose(name, voters, len(nodes))
             if patroni.leader(etcd) != name:

@@ -10,7 +10,17 @@ import signal
 import sys
 import threading
 
-from kinmul.bundled.postgres import copying, damage, health, leases, losses, patroni, promotion, timelines
+from kinmul.bundled.postgres import (
+    copying,
+    damage,
+    growing,
+    health,
+    leases,
+    losses,
+    patroni,
+    promotion,
+    timelines,
+)
 from kinmul.bundled.postgres import server as postgres
 from kinmul.bundled.postgres.etcd import Etcd
 from kinmul.bundled.postgres.health import Health
@@ -32,6 +42,7 @@ _LEADERLESS_POLLS = 20  # an election takes about 5
 _STALLED_POLLS = 60
 _MISDIRECTED_POLLS = 20  # a sound standby turns to a new leader within one
 _RETRY_POLLS = 20  # between attempts to copy the data from the same primary
+_NEWCOMER_POLLS = 4  # between its looks at which nodes list it
 _ASIDE_POLLS = 20
 _UNREACHED_POLLS = 6  # of up to 3 s each, in which the holder of the lock has not answered as a primary
 _NO_TARGET = (0, 0)
@@ -236,6 +247,9 @@ class Replica:
             return False
         if self._retry_in.get(leader):
             self._retry_in[leader] -= 1
+        elif awaited := self._awaited_as_a_newcomer(leader):
+            log.warning("waiting for %s to run with a configuration that lists this node", ", ".join(awaited))
+            self._retry_in = {leader: _NEWCOMER_POLLS}
         elif losses.holds_more(self._server, self._nodes[leader]):
             log.error(
                 "this disk has confirmed commits that the primary, %s, lacks, so it is not overwritten. Stop "
@@ -250,6 +264,13 @@ class Replica:
             else:
                 self._retry_in = {leader: _RETRY_POLLS}
         return self._source is not None
+
+    def _awaited_as_a_newcomer(self, primary: str) -> list[str]:
+        if not growing.is_newcomer(self._name, list(self._nodes)):
+            return []
+        others = (node for node in self._nodes.values() if node.name != self._name)
+        listed = {node.name: positions.listed(self._server.config, node) for node in others}
+        return growing.awaited(listed, primary)
 
     def _track_progress(self) -> None:
         """Counts the polls in which we gain nothing on the primary, and notes when we have caught up."""

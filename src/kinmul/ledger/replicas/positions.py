@@ -19,12 +19,16 @@ SUSPECT = "suspect"
 
 Position = tuple[int, int]  # in the log: a timeline, then a count of bytes
 
+# How many ledger nodes the server's configuration lists.
+_LISTED = "cardinality(string_to_array(current_setting('synchronous_standby_names'), ','))"
+
 _STANDBY = f"""
 SELECT (pg_stat_file('../{SUSPECT}', true)).size IS NOT NULL,
        wait_event IN ('RecoveryWalStream', 'RecoveryRetrieveRetryInterval'),
        current_setting('primary_conninfo'),
        (SELECT concat(sender_host, ':', sender_port) FROM pg_stat_wal_receiver),
-       (pg_last_wal_replay_lsn() - '0/0')::bigint
+       (pg_last_wal_replay_lsn() - '0/0')::bigint,
+       {_LISTED}
 FROM pg_stat_activity WHERE backend_type = 'startup'
 """
 
@@ -83,6 +87,7 @@ class Standby:
     suspect: bool
     idle: bool = True  # it has replayed all that it holds
     sources: frozenset[str] = frozenset()  # the HOST:PORT that it streams from, or will
+    listed: int = 0  # how many ledger nodes its configuration lists
 
 
 @dataclass(frozen=True)
@@ -106,10 +111,20 @@ def standby(config: Config, node: Node) -> Standby | None:
         return None
     if row is None or identity is None:
         return None
-    suspect, idle, conninfo, sender, replayed = row
+    suspect, idle, conninfo, sender, replayed, nodes = row
     wanted = conninfo_to_dict(conninfo)
     sources = {sender, f"{wanted['host']}:{wanted['port']}" if wanted else None}
-    return Standby((int(identity[1]), replayed), suspect, bool(idle), frozenset(filter(None, sources)))
+    return Standby((int(identity[1]), replayed), suspect, bool(idle), frozenset(filter(None, sources)), nodes)
+
+
+def listed(config: Config, node: Node) -> int:
+    """Returns how many ledger nodes that node's configuration lists, or 0 if it does not answer."""
+    try:
+        with _connect(config, node, target_session_attrs="any") as connection:
+            [(nodes,)] = connection.execute(f"SELECT {_LISTED}")
+    except psycopg.Error:
+        return 0
+    return int(nodes)
 
 
 def progress(config: Config, primary: Node, node: Node) -> ReplicationProgress | None:

@@ -1,0 +1,24 @@
+# Four ledgers
+
+**Problem.** After a power cut, two of three ledger nodes elect nobody, and [no rule can let them](two-ledgers-after-a-power-cut.md) ([N1380](bugs/N1380-two-ledger-nodes-wait-for-the-third.md)). That is the moment at which a machine most often stays dead.
+
+Let N nodes confirm a commit on W disks, and elect with R votes. One old disk demands W + R ≥ N + 2. One dead machine demands that neither is above N − 1. So N is at least 4, with W = R = 3. The rules in `promotion.py` gave those numbers already, but nobody had run four nodes.
+
+## etcd stays at three
+
+Four etcd nodes outlive one fault, as three do, and a new cluster would need three founders in place of two. The ledger's safety rests on nothing in etcd, so it needs no fourth vote against an old disk. Three also means that growing the ledger does not touch etcd.
+
+## Growing from three to four
+
+Nodes read their list of ledgers when they start, so for a while some list three and some four. A commit of a primary that lists four is safe under either rule of election. An election among the first three is safe after either kind of commit. The danger is a commit on two disks, followed by an election that counts the fourth node.
+
+| option | verdict |
+| --- | --- |
+| stop all, change all, start all | Not enough by itself. The empty fourth node votes, and with one old disk and one late node the last commits are gone. |
+| only the manual's order: the fourth starts last | Sound if obeyed. But systemd starts a node as soon as it is installed, and a loss would be silent. |
+| keep the list of members in the ledger, as Raft does | Every supervisor needs the list before there is a ledger. |
+| three small rules in `growing.py` | Chosen. No order of restarts is unsafe. |
+
+Our first guess was that the fourth need only wait for a primary that lists it. But the two others may still list three, and elect one of themselves afterwards. Our second was to wait for all three. Then a replaced fourth disk could not be filled while another node is dead. So it waits for two, the primary among them, and a node with the shorter list is never elected with the vote of one that has the longer.
+
+The price: the last of four nodes has no vote on a brand-new disk. That matters only beside a second fault.
