@@ -10,6 +10,7 @@ from kinmul.coordinator.jobs.owned import OwnedJob
 from kinmul.coordinator.jobs.watchdog import Watchdog
 from kinmul.errors import Unavailable
 from kinmul.ledger.records.ownership import Claim, Fenced
+from kinmul.planning.census import Census
 from kinmul.planning.plan import Request
 from kinmul.planning.planner import plan
 from kinmul.planning.topology import Topology
@@ -17,6 +18,7 @@ from kinmul.pool.sessions import Pool
 from kinmul.protocol.members import Member
 from kinmul.protocol.tasks import PROTOCOL, Report
 from kinmul.protocol.tiles import VerifiedTile
+from kinmul.scheduling import fairness
 from kinmul.scheduling.job import JobScheduler
 from tests.scheduling.examples import cohort, pool
 
@@ -29,6 +31,28 @@ async def test_committed_stripes_still_count_while_a_new_owner_has_no_worker():
     ledger.ownership.commit.side_effect = Fenced
     await OwnedJob(Claim("job", "ada", 2, PLAN, 0, done), Pool("one", Mock(), 1e8), ledger, Watchdog()).run()
     assert ledger.ownership.commit.call_args.args[3].stripes_done == 2
+
+
+async def test_a_job_that_has_outgrown_its_forecast_tells_its_workers_and_the_ledger_a_later_rank():
+    """N1132."""
+    views, ledger = pool(6), AsyncMock()
+    sessions = {
+        each.name: Mock(member=Mock(host="h", port=1), tenants={}, backlog_s=lambda _: 0) for each in views
+    }
+    workers = Mock(sessions=sessions, views=lambda *_: views, round_trip_s=0, lag_s=0, census=Census(views))
+    workers.topology = Topology(frozenset(each.machine for each in views))
+    work, rate = workers.census.capacity.core_rate, workers.census.rate  # forecast to take one CPU-second
+    claim = Claim("job", "ada", 1, PLAN, fairness.rank(0, work, [], rate), {}, work=work)
+    (owner := OwnedJob(claim, workers, ledger, Watchdog())).tick()
+    for cpu_s, counted in (1.5, 1), (100, 100), (150, 100):
+        owner._scheduler.cpu_s["multiply"] = cpu_s
+        await owner._commit(with_timeline=False)
+        told = ledger.ownership.commit.call_args.args[3]
+        assert (told.rank, told.work) == pytest.approx(
+            (fairness.rank(0, counted * work, [], rate), counted * work)
+        )
+        assert owner.assignment_for(owner._scheduler.state.slots[0].name).rank == told.rank
+    owner._leave_workers()
 
 
 @pytest.mark.parametrize("unfit", [{"quarantined": "it miscomputed"}, {"draining": True}, {"protocol": 0}])

@@ -170,7 +170,6 @@ async def work(desk: Desk, ledger: Ledger) -> None:
     await ledger.cohorts.change(BUSIEST, cohort.id, "renamed", None)
     [favourite] = desk.server.sql(f"SELECT content FROM jobs WHERE id = '{job_id(0)}'")
     assert (await ledger.jobs.precedents(BUSIEST, "key", [favourite, "unknown"])).stored
-    await ledger.jobs.served_work(BUSIEST)
     repeat = await ledger.jobs.reuse(
         msgspec.structs.replace(job_request(cohort, BUSIEST), key="k"), job_id(0)
     )

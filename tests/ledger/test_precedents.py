@@ -1,13 +1,9 @@
 """What the ledger tells of a researcher's earlier jobs, from which the next one's rank is made."""
 
-from types import SimpleNamespace
-from unittest.mock import Mock
-
 import pytest
 
-from kinmul.coordinator import admission
 from kinmul.ledger import Ledger
-from kinmul.ledger.records.jobs import SUMMED_JOBS
+from kinmul.ledger.records.jobs import LATEST_SERVED
 from kinmul.ledger.records.ownership import JobProgress
 from kinmul.scheduling import fairness
 from tests.ledger.desk import TILES, Desk
@@ -35,29 +31,48 @@ async def test_a_job_that_has_passed_a_large_one_counts_until_that_ends(
     assert (await ledger.jobs.precedents("ann", None, [])).served == []
 
 
-async def test_the_work_that_has_passed_is_given_in_full_or_not_at_all(desk: Desk, ledger: Ledger):
+async def test_the_work_that_has_passed_is_given_in_full(desk: Desk, ledger: Ledger):
     """N370. A part of it would let one job after another starve the large one."""
+    await ledger.ownership.commit(await run(desk, "ann", 10), 1, TILES, JobProgress(), finished=True)
     await run(desk, "admin", 100)
-    for count in range(SUMMED_JOBS):
-        if count in (0, 30, SUMMED_JOBS - 1):
+    await ledger.ownership.commit(await run(desk, "bob", 10), 1, TILES, JobProgress(), finished=True)
+    for count in range(1, LATEST_SERVED + 10):
+        await ledger.ownership.commit(
+            job := await run(desk, "ann", 10), 1, TILES, JobProgress(), finished=True
+        )
+        if count in (1, 30):
+            await ledger.jobs.delete("ann", job)
+            await ledger.garbage.collect()
+        if count in (1, 30, LATEST_SERVED + 9):
             assert (await ledger.jobs.precedents("ann", None, [])).served_work == 2560 * count
-        await ledger.ownership.commit(await run(desk, "ann", 10), 1, TILES, JobProgress(), finished=True)
-    assert (await ledger.jobs.precedents("ann", None, [])).served_work is None
 
 
-@pytest.mark.parametrize("is_ahead", [True, False], ids=["a batch carried the clock ahead", "it did not"])
-async def test_after_many_jobs_the_next_pays_for_all_of_them_and_for_no_others(
-    desk: Desk, ledger: Ledger, monkeypatch: pytest.MonkeyPatch, is_ahead: bool
-):
-    """N1132. Each job has 2,560 multiply-adds."""
-    now, rate, count = 1e6, 1e9, SUMMED_JOBS + 10
-    monkeypatch.setattr(admission, "time", SimpleNamespace(time=lambda: now))
+async def test_a_tiny_job_passes_a_medium_one_however_many_its_researcher_has_had(desk: Desk, ledger: Ledger):
+    """N1132. Another's batch has carried the clock far ahead, and the rank of Ann's first job with it."""
+    now, rate, medium = 1e6, 1e9, 1e9
+    await run(desk, "admin", now + 1e5)
+    await ledger.ownership.commit(await run(desk, "ann", now + 4000), 1, TILES, JobProgress(), finished=True)
+    for _ in range(3):  # the ledger keeps only sums of so many, so one job stands for 20,000
+        await ledger.ownership.commit(
+            await run(desk, "ann", now + 4000), 1, TILES, JobProgress(work=2560 * 20_000), finished=True
+        )
+    before = await ledger.jobs.precedents("ann", None, [])
+    assert before.served_work == 2560 * 60_001
+    tiny = fairness.rank(now, 2560, [], rate, None, before.served, before.served_work)
+    assert tiny - now == pytest.approx(2560 * 60_002 * fairness.RESEARCHERS / rate)
+    assert tiny < fairness.rank(now, medium, [], rate)
+
+
+async def test_a_rank_that_has_moved_counts_for_later_jobs_and_never_moves_back(desk: Desk, ledger: Ledger):
+    job = await run(desk, "ann", 10)
+    for progress in JobProgress(rank=50, work=9000), JobProgress(rank=10, work=2560), JobProgress():
+        await ledger.ownership.commit(job, 1, [], progress, finished=False)
+        assert (await ledger.jobs.precedents("bob", None, [])).in_service == (50, 9000)
+
+
+async def test_a_clock_that_a_restore_has_set_back_tells_nothing(desk: Desk, ledger: Ledger):
+    await ledger.ownership.commit(await run(desk, "ann", 10), 1, TILES, JobProgress(), finished=True)
     await run(desk, "admin", 100)
-    for _ in range(count):
-        job = await run(desk, "ann", now + 4000 if is_ahead else 10)
-        await ledger.ownership.commit(job, 1, TILES, JobProgress(), finished=True)
-    await ledger.jobs.delete("ann", job)
-    before, jobs = await ledger.jobs.precedents("ann", None, []), Mock(wraps=ledger.jobs)
-    wait_s = await admission._rank(jobs, "ann", before, 2560, rate) - now
-    assert wait_s == pytest.approx((1 + count * is_ahead) * 2560 * fairness.RESEARCHERS / rate, rel=1e-4)
-    assert jobs.served_work.called == is_ahead
+    await ledger.ownership.commit(await run(desk, "ann", 10), 1, TILES, JobProgress(), finished=True)
+    desk.server.sql("UPDATE totals SET work = 0")
+    assert (await ledger.jobs.precedents("ann", None, [])).served_work is None

@@ -5,31 +5,11 @@ import contextlib
 from kinmul.errors import Refused
 from kinmul.planning import planner
 from kinmul.planning.plan import Request
-from kinmul.scheduling import fairness
 from tests.ledger.conftest import desk, server  # noqa: F401
 from tests.open_bugs.marker import BugShows, open_bug
 from tests.scheduling import examples
 from tests.scheduling.examples import pool
 from tests.scheduling.timed import Timed
-
-RATE = 1e14
-TINY, MEDIUM, LONG = 1e11, 1e14, 1e18
-
-
-@open_bug("N1132")
-def test_a_tiny_job_passes_a_medium_one_although_its_researcher_has_had_too_many_to_add_up():
-    running = fairness.rank(0, LONG, [], RATE), LONG
-    last_of_batch = fairness.rank(1, MEDIUM, [MEDIUM] * 100, RATE, running), MEDIUM
-    first = fairness.rank(101, TINY, [], RATE, last_of_batch), TINY
-    if fairness.rank(110, TINY, [], RATE, running, [first]) > fairness.rank(110, MEDIUM, [], RATE, running):
-        raise BugShows
-
-
-@open_bug("N1132")
-def test_a_tiny_job_passes_one_that_has_run_for_a_hundred_times_its_forecast():
-    running = fairness.rank(0, MEDIUM, [], RATE), MEDIUM
-    if fairness.rank(100, TINY, [], RATE, running) > running[0]:
-        raise BugShows
 
 
 @open_bug("N1138")

@@ -88,3 +88,17 @@ def test_one_job_after_another_passes_a_large_one_with_no_more_than_its_work():
         passed.append((rank, small))
         assert small * len(passed) <= large
     assert len(passed) > 20
+
+
+def test_a_tiny_job_passes_one_that_has_run_for_a_hundred_times_its_forecast():
+    """N1132. The job has the whole pool, and was forecast to need it for a second."""
+    tiny, running = 1e11, (fairness.rank(0, RATE, [], RATE), RATE)
+    for now in range(1, 101):
+        running = fairness.moved(running, now * RATE, RATE)
+        assert fairness.rank(now, tiny, [], RATE, running) < running[0]
+
+
+def test_a_job_that_has_outgrown_its_forecast_gets_its_turn_no_later_than_if_that_had_been_right():
+    running = fairness.moved((fairness.rank(0, RATE, [], RATE), RATE), 100 * RATE, RATE)
+    assert running[0] == pytest.approx(fairness.rank(0, 100 * RATE, [], RATE))
+    assert fairness.moved(running, 100 * RATE, RATE) == running, "it waits, and so its rank stands still"

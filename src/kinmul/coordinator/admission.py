@@ -7,7 +7,7 @@ import operator
 import time
 from bisect import bisect
 from dataclasses import dataclass, replace
-from functools import cached_property, partial
+from functools import cached_property
 
 import msgspec
 import numpy as np
@@ -35,8 +35,6 @@ from kinmul.ledger.records.cohorts import CohortRecord, PackedLabels
 from kinmul.ledger.records.jobs import (
     JobRecord,
     JobRequest,
-    Jobs,
-    Precedents,
     StoredTable,
     Work,
     key_spent,
@@ -236,23 +234,21 @@ async def _admit(service: Service, resolved: ResolvedSubmission) -> JobRecord:
         size_class=bisect(SIZE_CLASSES_S, cost.effort / rate),
         forecast_s=service.forecasts.seconds(plan, cost),
         bearable_losses=service.runner.bearable_losses,
-        rank=await _rank(jobs, resolved.user, before, cost.effort, rate),
+        rank=fairness.rank(
+            time.time(),
+            cost.effort,
+            before.unfinished,
+            rate,
+            before.in_service,
+            before.served,
+            before.served_work,
+        ),
     )
     job = await jobs.accept(resolved.job_request, work)
     service.runner.wake()
     service.forecasts.accepted(job.id, plan, cost)
     log.info("accepted: p=%d q=%d on %d workers", plan.p, plan.q, plan.workers, extra={"job": job.id})
     return job
-
-
-async def _rank(jobs: Jobs, user: str, before: Precedents, effort: float, rate: float) -> float:
-    """A long row of the user's jobs is added up only if their sum could change the rank."""
-    rank = partial(
-        fairness.rank, time.time(), effort, before.unfinished, rate, before.in_service, before.served
-    )
-    if before.served_work is None and rank(0) < rank(None):
-        return rank(await jobs.served_work(user))
-    return rank(before.served_work)
 
 
 async def _require_upgraded(service: Service, pool: Census, protocol: int) -> None:

@@ -13,6 +13,14 @@ BEGIN
     RETURN NEW;
 END $$;
 
+CREATE FUNCTION advance_clock() RETURNS trigger
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+    INSERT INTO totals VALUES (NEW.user_name, NULL, 0, 0, NEW.work);
+    RETURN NULL;
+END $$;
+
 CREATE FUNCTION announce_archived() RETURNS trigger
     LANGUAGE plpgsql
     AS $$
@@ -98,6 +106,7 @@ CREATE TABLE jobs (
     workers json,
     protocol integer DEFAULT 0 NOT NULL,
     tiles_adopted integer DEFAULT 0 NOT NULL,
+    users_clock double precision,
     CONSTRAINT jobs_state_check CHECK ((state = ANY (ARRAY['queued'::text, 'running'::text, 'done'::text, 'failed'::text, 'cancelled'::text])))
 )
 WITH (autovacuum_vacuum_scale_factor='0', autovacuum_vacuum_threshold='10000');
@@ -731,7 +740,8 @@ CREATE TABLE totals (
     user_name text NOT NULL,
     state text,
     jobs bigint NOT NULL,
-    bytes bigint NOT NULL
+    bytes bigint NOT NULL,
+    work double precision DEFAULT 0 NOT NULL
 );
 
 CREATE TABLE turns (
@@ -1016,6 +1026,8 @@ CREATE INDEX tombstones_old ON tombstones USING btree (due_at) WHERE (scans > 0)
 CREATE INDEX totals_user_name_idx ON totals USING btree (user_name);
 
 CREATE TRIGGER abridge_facts BEFORE UPDATE OF facts ON cohorts FOR EACH ROW WHEN ((new.base IS NOT NULL)) EXECUTE FUNCTION abridge_facts();
+
+CREATE TRIGGER advance_clock AFTER UPDATE OF state ON jobs FOR EACH ROW WHEN (((old.state <> 'done'::text) AND (new.state = 'done'::text))) EXECUTE FUNCTION advance_clock();
 
 CREATE TRIGGER announce_archived AFTER UPDATE ON jobs FOR EACH ROW WHEN (((old.tiles_unarchived > 0) AND (new.tiles_unarchived = 0) AND (new.state = 'done'::text))) EXECUTE FUNCTION announce_archived();
 

@@ -8,12 +8,15 @@ turn comes.
 The clock stands at the start of the job in service, as in start-time fair queuing. So researchers who all
 have work waiting get equal shares, however many jobs each has, and whoever had the pool alone owes nothing
 for it.
+
+A job's work is a forecast at first. If it really takes far more, its owner moves its rank back accordingly.
 """
 
 from collections.abc import Iterable
 
 RESEARCHERS = 40  # each is promised one part in this many of the pool
 SAME_SIZE = 4  # a job waits behind its researcher's others, unless they are this many times larger
+OUTGROWN = 2  # a rank moves once its job has had this many times the work that the rank stands for
 NOTICEABLE_S = 0.2  # of more urgent work on a worker. Less is lost in the time that a task is allowed anyway
 
 Ranked = tuple[float, float]  # a job's rank and its work
@@ -33,7 +36,7 @@ def rank(
     `in_service` is the most urgent running job, and `own_served` are this researcher's finished jobs
     that have passed any which still runs, or the latest of them. `served_work` is that of all, if known.
     """
-    work_s = RESEARCHERS / max(pool_rate, 1e9)
+    work_s = _work_s(pool_rate)
     clock = max(now, in_service[0] - in_service[1] * work_s) if in_service else now
     start = max([clock, *(its_rank for its_rank, other in own_served if other <= SAME_SIZE * work)])
     if served_work is not None:
@@ -41,3 +44,18 @@ def rank(
         start = min(start, clock + served_work * work_s)
     ahead = sum(other for other in own_unfinished if other <= SAME_SIZE * work)
     return start + (ahead + work) * work_s
+
+
+def moved(job: Ranked, had: float, pool_rate: float) -> Ranked:
+    """A running job's rank and work, now that it has really had so many multiply-adds.
+
+    The rank stands still while the job waits, so its turn comes. It moves seldom, since the tasks that have
+    begun keep their rank, and go before the same job's later ones.
+    """
+    its_rank, work = job
+    return (its_rank + (had - work) * _work_s(pool_rate), had) if had > OUTGROWN * work > 0 else job
+
+
+def _work_s(pool_rate: float) -> float:
+    """The seconds that a multiply-add takes on one researcher's share of the pool."""
+    return RESEARCHERS / max(pool_rate, 1e9)

@@ -23,6 +23,7 @@ from kinmul.pool.sessions import Pool, WorkerSession
 from kinmul.protocol import vouchers
 from kinmul.protocol.tasks import Address, Check, Fault, JobAssignment, Load, Outcome, Usage, slots_named
 from kinmul.protocol.tiles import Release, VerifiedTile
+from kinmul.scheduling import fairness
 from kinmul.scheduling.batching import open_stripes
 from kinmul.scheduling.events import (
     Event,
@@ -438,7 +439,10 @@ class OwnedJob:
             done = claim.plan.stripe_count - len(open_stripes(claim.plan, claim.done))
             return JobProgress([], max(done, claim.stripes_shown), "workers: none is answering")
         slots = job.state.slots
+        self._move_rank(job)
         return JobProgress(
+            rank=self.claim.rank,
+            work=self.claim.work,
             workers=None if len(slots) == self._workers_recorded else [slot.name for slot in slots],
             stripes_done=max(job.stripes_done, self.claim.stripes_shown),
             waiting_for=job.waiting_for,
@@ -450,6 +454,13 @@ class OwnedJob:
             timeline=self._new_rows(job) if with_timeline else None,
             timeline_from=self._rows_recorded,
         )
+
+    def _move_rank(self, job: JobScheduler) -> None:
+        """The workers learn of it with their next assignments, and later jobs from the ledger."""
+        if (claim := self.claim).work and (census := self._pool.census).workers:
+            had = sum(job.cpu_s.values()) * census.capacity.core_rate
+            rank, work = fairness.moved((claim.rank, claim.work), had, census.rate)
+            self.claim = msgspec.structs.replace(claim, rank=rank, work=work)
 
     def _new_rows(self, job: JobScheduler) -> list[tuple[str, str, int, float, float, str]]:
         """Their times count from the job's first start, so that all owners' rows lie on one axis."""

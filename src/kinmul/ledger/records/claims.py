@@ -257,7 +257,7 @@ UPDATE jobs SET owner = %(owner)s, epoch = epoch + 1, started_at = coalesce(star
         WHEN stored_bytes(user_name) + (SELECT more FROM chosen WHERE id = jobs.id) <= %(quota)s
         THEN waits_for_bytes ELSE table_bytes END
 WHERE id = ANY (ARRAY(SELECT id FROM chosen))
-RETURNING id AS job_id, attempt, user_name AS user, epoch, rank, forecast_s, owner, size_class,
+RETURNING id AS job_id, attempt, user_name AS user, epoch, rank, work, forecast_s, owner, size_class,
     coalesce(CASE WHEN attempt <> '' THEN substring(progress::text, '"stripes_done":([0-9]+)')::int END, 0)
         AS stripes_shown,
     coalesce(substring(progress::text, '"steps_done":([0-9]+)')::int, 0) AS steps_shown,

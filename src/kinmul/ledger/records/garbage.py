@@ -161,7 +161,8 @@ WITH taken AS (
     DELETE FROM totals WHERE (SELECT count(*) > 2 * count(DISTINCT (user_name, state)) FROM totals)
     RETURNING *
 )
-INSERT INTO totals SELECT user_name, state, sum(jobs), sum(bytes) FROM taken GROUP BY user_name, state
+INSERT INTO totals
+SELECT user_name, state, sum(jobs), sum(bytes), sum(work) FROM taken GROUP BY user_name, state
 """
 
 # Collectors take turns. Two at once could each forget one of a cohort's last jobs, and both leave its row.

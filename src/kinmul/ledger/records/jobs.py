@@ -76,7 +76,7 @@ class Precedents(msgspec.Struct, frozen=True):
     unfinished: list[float]  # multiply-adds of each
     in_service: tuple[float, float] | None  # the rank and multiply-adds of anybody's most urgent running job
     served: list[tuple[float, float]]  # the same of the user's latest done jobs that passed one still running
-    served_work: float | None  # the multiply-adds of all such jobs, unless there are too many to add up
+    served_work: float | None  # the multiply-adds of all such jobs, if the user's clock tells them
 
 
 class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
@@ -181,35 +181,34 @@ _REUSABLE = f"""
 """
 
 
-SUMMED_JOBS = 200  # of a user's, and as many deleted ones. It bounds the rows that `precedents` reads
-MOST_SUMMED_JOBS = 50_000  # likewise for `served_work`, which only a submission that needs it calls
+LATEST_SERVED = 200  # of a user's jobs, and as many deleted ones. It bounds the rows that `precedents` reads
+_CLOCK = "(SELECT coalesce(sum(work), 0) FROM totals WHERE user_name = %(user)s)"
 
 
-def _running_and_own(limit: int) -> str:
-    """`own` are the user's jobs that may have passed a running one. Deleted ones have their own index."""
-    kept, deleted = (
-        f"""(SELECT rank, work, state, accepted_at FROM jobs WHERE user_name = %(user)s AND {which}
-            AND accepted_at > (SELECT min(accepted_at) FROM running)
-            ORDER BY accepted_at DESC LIMIT {limit})"""
+def _passing(order: str, limit: int) -> str:
+    """A query for the user's jobs that may have passed a running one. Deleted ones have their own index."""
+    return " UNION ALL ".join(
+        f"""(SELECT rank, work, state, accepted_at, users_clock FROM jobs
+            WHERE user_name = %(user)s AND {which} AND accepted_at > (SELECT min(accepted_at) FROM running)
+            ORDER BY accepted_at {order} LIMIT {limit})"""
         for which in ("NOT deleted", "deleted")
     )
-    return f"""WITH running AS MATERIALIZED (
-        SELECT rank, work, accepted_at FROM jobs
-        WHERE active AND state = 'running' AND NOT computed AND waits_for_bytes IS NULL),
-    own AS ({kept} UNION ALL {deleted})"""
 
-
-_SERVED_WORK = "SELECT coalesce(sum(work) FILTER (WHERE state = 'done'), 0)::float8 AS work FROM own"
 
 # A popular table has thousands of jobs, so only the newest few with each content are looked at.
+# A restore sets the clocks back, and an earlier version's jobs have not noted theirs.
 _PRECEDENTS = f"""
-{_running_and_own(SUMMED_JOBS)}
+WITH running AS MATERIALIZED (
+    SELECT rank, work, accepted_at FROM jobs
+    WHERE active AND state = 'running' AND NOT computed AND waits_for_bytes IS NULL),
+own AS ({_passing("DESC", LATEST_SERVED)}), earliest AS ({_passing("ASC", 1)})
 SELECT {_KEY_TAKEN} AS key_taken,
     (SELECT coalesce(json_agg(work), '[]') {_UNFINISHED}) AS unfinished,
     (SELECT json_build_array(rank, work) FROM running ORDER BY rank LIMIT 1) AS in_service,
     (SELECT coalesce(json_agg(json_build_array(rank, work)), '[]') FROM (
         SELECT * FROM own WHERE state = 'done' ORDER BY accepted_at DESC LIMIT 40) AS latest) AS served,
-    ({_SERVED_WORK} HAVING count(*) < {SUMMED_JOBS}) AS served_work,
+    (SELECT work FROM (SELECT {_CLOCK} - users_clock AS work FROM earliest ORDER BY accepted_at LIMIT 1)
+        AS since WHERE work >= 0) AS served_work,
     (SELECT coalesce(json_agg(found), '[]') FROM (
         SELECT DISTINCT ON (table_id) recent.* FROM unnest(%(contents)s::text[]) AS wanted, LATERAL (
             SELECT j.id, j.table_id, t.content, t.plan, t.table_bytes {_REUSABLE} AND j.content = wanted
@@ -224,10 +223,11 @@ _COHORTS_HELD = f"""
         SELECT * FROM cohorts WHERE id IN (%(a)s, %(b)s) ORDER BY id OFFSET 0 FOR SHARE) AS cohorts
     WHERE {VISIBLE})
     = CASE WHEN %(a)s = %(b)s THEN 1 ELSE 2 END"""
-_REQUEST = "id, user_name, key, request_hash, resolved_hash, content, a, b, version, keep_s, a_name, b_name"
+_REQUEST = """id, user_name, key, request_hash, resolved_hash, content, a, b, version, keep_s, a_name, b_name,
+    users_clock"""
 _CALLED = "(SELECT coalesce(name, source) FROM cohorts WHERE id = {})"
 _REQUESTED = f"""%(id)s, %(user)s, %(key)s, %(request_hash)s, %(resolved_hash)s, %(content)s, %(a)s, %(b)s,
-    %(version)s, %(keep_s)s, {_CALLED.format("%(a)s")}, {_CALLED.format("%(b)s")}"""
+    %(version)s, %(keep_s)s, {_CALLED.format("%(a)s")}, {_CALLED.format("%(b)s")}, {_CLOCK}"""
 _GRID = "grid_rows, grid_columns, triangle"
 _HOW = f"table_id, transposed, plan, {_GRID}, stripes, needs, work, size_class, rank, table_bytes, state"
 
@@ -340,12 +340,6 @@ class Jobs:
         values = {"user": user, "key": key, "contents": contents}
         [row] = await self._database.run(_PRECEDENTS, values, confirm=False)
         return msgspec.convert(row, Precedents)
-
-    async def served_work(self, user: str) -> float | None:
-        """`Precedents.served_work`, from many more jobs."""
-        sql = f"{_running_and_own(MOST_SUMMED_JOBS)} {_SERVED_WORK} HAVING count(*) < {MOST_SUMMED_JOBS}"
-        rows = await self._database.run(sql, {"user": user}, confirm=False)
-        return rows[0]["work"] if rows else None
 
     async def first_stored(self, user: str, contents: list[str]) -> list[StoredTable]:
         """A table of the user's for each of the first few of these contents that have one."""

@@ -44,6 +44,7 @@ class Claim(msgspec.Struct, frozen=True):
     attempt: str = ""
     stripes_shown: int = 0  # by an earlier attempt. A job's report never goes back
     steps_shown: int = 0  # by an earlier owner
+    work: float = 0  # the multiply-adds that its rank stands for
 
     @property
     def table_id(self) -> str:
@@ -64,6 +65,8 @@ class JobProgress(msgspec.Struct, frozen=True):
     timeline: list[tuple[Any, ...]] | None = None
     timeline_from: int = 0
     steps_done: int = 0  # of a job of several steps
+    rank: float | None = None  # and its work, as in `fairness.moved`
+    work: float | None = None
 
 
 # An owner without workers renews its lease for no time at all. Only a coordinator that has some relieves it.
@@ -174,6 +177,7 @@ WITH new AS (
 UPDATE jobs SET progress = CASE WHEN repairing THEN progress ELSE %(progress)s::json END,
     workers = CASE WHEN repairing THEN workers ELSE coalesce(%(workers)s::json, workers) END,
     repair_waits_for = CASE WHEN repairing THEN %(waiting_for)s::text END,
+    rank = greatest(rank, %(rank)s::float8), work = greatest(work, %(work)s::float8),
     failed_epochs = CASE WHEN total.segments > 0 THEN '{{}}' ELSE failed_epochs END,
     tiles_committed = tiles_committed + total.tiles, committed_bytes = committed_bytes + total.growth,
     tiles_decoded = tiles_decoded + total.decoded, tiles_repeated = tiles_repeated + total.repeated,
@@ -351,6 +355,8 @@ class Ownership:
             "progress": as_json(msgspec.structs.replace(progress, timeline=None, workers=None)),
             "workers": None if progress.workers is None else as_json(progress.workers),
             "waiting_for": progress.waiting_for and _storable(progress.waiting_for),
+            "rank": progress.rank,
+            "work": progress.work,
             "timeline": as_json(timeline),
             "first_row": progress.timeline_from,
             "row_count": len(timeline),
