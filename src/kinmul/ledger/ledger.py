@@ -23,6 +23,7 @@ from kinmul.ledger.records.scrubbing import Scrubbing
 from kinmul.ledger.records.segments import Segments
 from kinmul.ledger.records.tables import Tables
 from kinmul.ledger.records.upload_chunks import UploadChunks
+from kinmul.ledger.records.usage import Usage
 from kinmul.ledger.records.views import Views
 
 
@@ -52,6 +53,7 @@ class Ledger:
         self.garbage = Garbage(self._requests, config.policy)
         self.archive = Archive(self._requests)
         self.figures = Figures(self._requests, room.configured_bytes(config))
+        self.usage = Usage(self._requests)
         self.members = Members(self._running)
         self.pulses = Pulses(self._running)
         self._sequels = {"097_machines.sql": known_machines(config)}

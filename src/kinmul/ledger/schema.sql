@@ -612,6 +612,13 @@ CREATE TABLE migrations (
     applied_at timestamp with time zone DEFAULT now()
 );
 
+CREATE TABLE past_usage (
+    user_name text NOT NULL,
+    day date NOT NULL,
+    jobs bigint NOT NULL,
+    cpu_s double precision NOT NULL
+);
+
 CREATE VIEW pinned_bytes AS
  SELECT deleted.user_name,
     deleted.bytes
@@ -853,6 +860,9 @@ ALTER TABLE ONLY members
 
 ALTER TABLE ONLY migrations
     ADD CONSTRAINT migrations_pkey PRIMARY KEY (name);
+
+ALTER TABLE ONLY past_usage
+    ADD CONSTRAINT past_usage_pkey PRIMARY KEY (user_name, day);
 
 ALTER TABLE ONLY pulses
     ADD CONSTRAINT pulses_pkey PRIMARY KEY (name);

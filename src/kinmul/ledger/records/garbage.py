@@ -11,6 +11,7 @@ The coordinators' orphan scan sets a limit to that, however late it was.
 from kinmul.config import PolicySettings
 from kinmul.ledger.access.audit import LOG
 from kinmul.ledger.database import Database
+from kinmul.ledger.records import usage
 from kinmul.ledger.records.cohorts import not_withdrawn
 from kinmul.ledger.records.erasure import ERASE_SOME, FAIL_JOBS_ON_ERASED
 
@@ -78,8 +79,8 @@ WITH forgotten AS (
         SELECT id FROM jobs j WHERE deleted AND collected AND deleted_at < now() - interval '{KEY_MEMORY_S} s'
             AND NOT EXISTS (SELECT FROM jobs WHERE table_id = j.id AND id <> j.id OFFSET 0)
         ORDER BY deleted_at {_BATCH}))
-    RETURNING id, a, b
-)
+    RETURNING id, a, b, user_name, ended_at, progress
+), remembered AS ({usage.REMEMBER})
 DELETE FROM cohorts c
 WHERE id = ANY (ARRAY(SELECT unnest(ARRAY[a, b]) FROM forgotten)) AND state = 'collected'
     AND NOT EXISTS (SELECT FROM jobs WHERE a = c.id AND id NOT IN (SELECT id FROM forgotten) OFFSET 0)
