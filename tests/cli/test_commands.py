@@ -132,6 +132,21 @@ def test_users_share_cohorts_and_lose_their_tokens(kinmul):
     kinmul("jobs", KINMUL_TOKEN=kinmul("user", "token", "bob").stdout.strip())
 
 
+def test_an_administrator_sees_anybodys_job_and_usage_but_no_result(kinmul):
+    eve, joe = ({"KINMUL_TOKEN": kinmul("user", "add", name).stdout.strip()} for name in ("eve", "joe"))
+    job = kinmul("submit", "york.bed", "--wait", **eve).stdout.strip()
+    report = json.loads(kinmul("status", job, "--wait", "--json").stdout)
+    assert (report["user"], report["state"]) == ("eve", "done")
+    kinmul("status", job, status=1, **joe)
+    kinmul("fetch", job, "--out", "hers.npy", status=1)
+    kinmul("delete", job, **eve)
+    used = {each["user"]: each for each in json.loads(kinmul("usage", "--json").stdout)}
+    assert (used["eve"]["jobs"], used["joe"]["jobs"]) == (1, 0) and used["eve"]["stored_bytes"] > 0
+    assert used["eve"]["cpu_s"] == pytest.approx(sum(report["cpu_s"].values()))
+    own = kinmul("usage", **joe).stdout
+    assert "joe" in own and "eve" not in own
+
+
 def test_a_share_or_a_group_with_a_misspelt_name_gives_nobody_anything(kinmul):
     eve, _, _ = (kinmul("user", "add", name).stdout.strip() for name in ("eve", "fay", "gus"))
     as_eve = partial(kinmul, KINMUL_TOKEN=eve)

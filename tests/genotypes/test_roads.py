@@ -9,8 +9,8 @@ import pytest
 from kinmul import Refused
 from kinmul.analyses.steps.standardised import folded
 from kinmul.client.export.eigenvec import Loadings, numbers_in
+from kinmul.data.cohorts import batches
 from kinmul.data.cohorts import source as sources
-from kinmul.data.cohorts.batches import read_grown
 from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.sources import open_source
 from kinmul.data.labels import Marker
@@ -254,7 +254,8 @@ def test_a_cohort_of_one_genome_invents_no_calls_for_those_who_join_it(tmp_path,
     with pytest.raises(Refused, match="variant sites of its first samples"):
         cohort.append(open_source(second, **REF), **REF)
     typed = write(ALL.take(slice(1, 30), np.flatnonzero(ALL.calls[0])), tmp_path / "typed.vcf")
-    for grown in cohort.append(open_source(typed)), read_grown(first, [typed], Reading(**REF)):
+    of_files = batches.grown(open_source(first, **REF), [(typed, Reading(**REF))])
+    for grown in cohort.append(open_source(typed)), of_files:
         with pytest.raises(Refused, match="variant sites of its first samples"):
             open_inputs(grown, panel, align=True, absent="ref,missing")
 

@@ -87,7 +87,7 @@ def test_an_undeclared_species_is_refused_with_what_shows_it(tmp_path, chromosom
         (autosomes_of, stored(path)),
         (labels.not_autosomal, packed(path)),
     ):
-        with pytest.raises(Refused, match=f"{sign}.*--all-chromosomes.*--chr-set"):
+        with pytest.raises(Refused, match=f"{sign}.*--chr-set"):
             choose(given)
 
 
@@ -125,3 +125,14 @@ def test_one_declaration_holds_for_all_files_and_two_must_agree(tmp_path):
     assert autosomes_of([plain, sheep]) == ["23", "24"]
     with pytest.raises(Refused, match="declares 29 autosomes, and the files before it 26"):
         open_source([sheep, cattle])
+
+
+@pytest.mark.parametrize("is_stored", [False, True])
+def test_chr_set_declares_the_species_of_a_bed_and_not_chr_leaves_chromosomes_out(tmp_path, is_stored):
+    path = file_of(one_on(*map(str, range(1, 32))), tmp_path / "herd.bed")
+    source = open_source(stored(path) if is_stored else path, chr_set=29, not_chr="2-28,X")
+    assert [marker.chromosome for marker in source.labels.markers] == ["1", "29", "31"]
+    assert [marker.chromosome for marker in open_source(source, autosomes=True).labels.markers] == ["1", "29"]
+    for options, cause in ({"chr_set": 0}, "number of autosomes"), ({"not_chr": "Q"}, "--not-chr lists 'Q'"):
+        with pytest.raises(Refused, match=cause):
+            open_source(path, **options)

@@ -11,11 +11,11 @@ from kinmul import Refused
 from kinmul.analyses.kinship import KinshipReducer
 from kinmul.analyses.review import Reviewer
 from kinmul.client.cohorts.inputs import read_inputs
+from kinmul.client.verify import preparing
 from kinmul.coordinator.cohorts import joining, labels
 from kinmul.coordinator.jobs.adopting import renumbered
 from kinmul.data import id_blocks
 from kinmul.data.chunks import digest
-from kinmul.data.cohorts.batches import read_grown
 from kinmul.data.cohorts.reading import Reading
 from kinmul.data.labels import SourceLabels
 from kinmul.ledger.records.adoption import OldSegment
@@ -130,7 +130,8 @@ def test_files_in_batches_are_read_and_filtered_as_one(tmp_path):
     third = write(data.take(slice(21, None), slice(2, None)), at("c.pgen"))
     filters = {"remove": ["s20", "s49"], "exclude": ["rs7"], "chr": "1-2"}
     reading = Reading(align=True, absent="missing", missing="pairwise", **filters)
-    [source] = read_inputs(read_grown(first, [second, third], reading), None, reading)
+    prepared = preparing.prepare(preparing.Record(), first, None, [second, third], reading, tmp_path)
+    [source] = read_inputs(prepared.a, None, prepared.reading)
     data.calls[21:, :2] = 3
     expected = data.take(np.r_[:20, 21:49], np.r_[:7, 8:68])
     assert np.array_equal(codes(source), expected.calls) and source.labels.samples == expected.samples

@@ -3,12 +3,14 @@
 from contextlib import suppress
 from dataclasses import replace
 from functools import cache
+from pathlib import Path
 
 import numpy as np
 import pandas as pd
 import pytest
 
 import kinmul
+from kinmul.data.cohorts.reading import LISTS
 from tests.genotypes.writers import SUFFIXES, as_plink_1, counting_other_alleles, variant_sites, write
 from tests.roads import truth
 from tests.roads.analyses import Analyses, assert_component
@@ -17,6 +19,13 @@ from tests.roads.traveller import OF_CALLERS, Given
 BY_LABELS = ("keep", "remove", "extract", "exclude", "chr")
 PAIRWISE = {"missing": "pairwise"}
 TYPED = {"absent": "missing"}
+
+
+def verify(saved, *inputs, batches=(), onto=None, **options):
+    """Once with the options, and once by the provenance, which lacks only the lists from Python."""
+    kinmul.verify(saved, *inputs, batches=batches, onto=onto, **options)
+    lists = {name: options[name] for name in options.keys() & LISTS if not isinstance(options[name], Path)}
+    kinmul.verify(saved, *inputs, batches=batches, onto=onto, **lists)
 
 
 def one_cohort(who):
@@ -46,7 +55,7 @@ def one_cohort(who):
     analysis = who.picks("multiply", "kinship", "grm", "pca", "pc_relate", "qc")
     saved = getattr(Analyses(who, [given], reading | later, [data], filters), analysis)()
     if saved:
-        kinmul.verify(saved, given.parts[0], batches=given.parts[1:], **reading | options | aligning)
+        verify(saved, given.parts[0], batches=given.parts[1:], **reading | options | aligning)
 
 
 def numbered_in_python(who):
@@ -54,7 +63,7 @@ def numbered_in_python(who):
     data, who.in_python = truth.numbered(truth.everybody()), True
     given = _perhaps_stored(who, who.genotypes(data), {})
     for analysis in Analyses.pca, Analyses.pc_relate:
-        kinmul.verify(analysis(Analyses(who, [given], {}, [data], {})), given.parts[0])
+        verify(analysis(Analyses(who, [given], {}, [data], {})), given.parts[0])
 
 
 def centred(who):
@@ -66,10 +75,10 @@ def centred(who):
     with pytest.raises(kinmul.Refused, match="--minus-one genotype"):
         who.append(stored, batch, **PAIRWISE)
     grown = Analyses(who, [who.append(stored, batch, **reading)], PAIRWISE, [data], {})
-    kinmul.verify(getattr(grown, who.picks("grm", "pca"))(), first, batches=[batch], **reading)
+    verify(getattr(grown, who.picks("grm", "pca"))(), first, batches=[batch], **reading)
     sides = [data.take(slice(100)), data.take(slice(100, None))]
     saved = Analyses(who, [stored, Given(batch, [batch])], reading, sides, {}).kinship()
-    kinmul.verify(saved, first, batch, **reading)
+    verify(saved, first, batch, **reading)
 
 
 def contaminated(who):
@@ -81,7 +90,7 @@ def contaminated(who):
         {"remove": who.text_file(lines[row] for row in rows)},
         {"remove": data.take(rows).samples},
     )
-    kinmul.verify(Analyses(who, [given], options, [data], filters).grm(), given.parts[0], **options)
+    verify(Analyses(who, [given], options, [data], filters).grm(), given.parts[0], **options)
 
 
 def two_cohorts(who):
@@ -101,7 +110,7 @@ def two_cohorts(who):
         words.reverse()
     options = who.options(filters, with_fids=False) | {"align": True, "absent": ",".join(words)}
     saved = getattr(Analyses(who, inputs, options, sides, filters), who.picks("multiply", "kinship"))()
-    kinmul.verify(saved, *(given.parts[0] for given in inputs), **options)
+    verify(saved, *(given.parts[0] for given in inputs), **options)
 
 
 def two_people(who):
@@ -118,7 +127,7 @@ def two_people(who):
         {"align": True, "absent": ",".join([reading["absent"]] * 2)},
     )
     saved = Analyses(who, inputs, options, sides, {}, counts_all_markers=False).kinship()
-    kinmul.verify(saved, *(given.parts[0] for given in inputs), align=True)  # by its provenance's words
+    verify(saved, *(given.parts[0] for given in inputs), align=True)  # by its provenance's words
 
 
 def joining(who):
@@ -133,7 +142,29 @@ def joining(who):
     filters = who.filters([grown], (*BY_LABELS, "geno", "maf"))
     options = who.options(filters) | PAIRWISE
     saved = getattr(Analyses(who, [given], options, [grown], filters), who.picks("kinship", "grm"))()
-    kinmul.verify(saved, given.parts[0], batches=[source], **reading | options)
+    verify(saved, given.parts[0], batches=[source], **reading | options)
+
+
+def merging(who):
+    """Two cohorts become one, which may then grow, and is filtered and analysed."""
+    data = _people(who)
+    first, second, batch = (data.take(rows) for rows in (slice(70), slice(70, 140), slice(140, None)))
+    source, names, _, reading = _dressed(who, second, who.picks("typed", "respelt"))
+    inputs = [_perhaps_stored(who, who.genotypes(first, SUFFIXES), {}), _perhaps_stored(who, source, reading)]
+    early = who.filters([first, second], ("exclude", "chr", "maf"))
+    options = who.options(early)
+    given = who.merge(*inputs, align=True, absent="missing", **options)
+    sides = truth.filtered([_at(first, names), _at(second, names)], early, autosomes=False)
+    if who.does("appended"):
+        given = who.append(given, who.genotypes(batch, SUFFIXES), align=True, absent="missing")
+        sides.append(_at(batch, {marker.name for marker in sides[0].markers}))
+    samples = [iid for side in sides for iid in side.samples]
+    both = replace(sides[0], calls=np.vstack([side.calls for side in sides]), samples=samples)
+    late = who.filters([both], ("remove", "hwe"))
+    later = who.options(late, with_fids=False)
+    analysis = who.picks("multiply", "kinship", "grm", "pca", "pc_relate")
+    saved = getattr(Analyses(who, [given], later, [both], late), analysis)()
+    verify(saved, *given.parts[:2], batches=given.parts[2:], **options | later)
 
 
 def projection(who):
@@ -146,7 +177,7 @@ def projection(who):
     shared = _at(few, names & {marker.name for marker in training.markers})
     project = truth.first_component(training.calls)[1]
     saved = assert_component(out, few, project(shared.calls, [m.name in names for m in training.markers]))
-    kinmul.verify(saved, source, onto=onto, align=True, **reading)
+    verify(saved, source, onto=onto, align=True, **reading)
 
 
 def lookup(who):

@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from tests.roads.roads import ROADS
+from tests.roads.roads import ROADS, merging
 from tests.roads.traveller import Traveller
 
 SEEDS = range(*map(int, os.environ.get("KINMUL_ROADS", "0:60").split(":")))
@@ -19,7 +19,16 @@ def client(cluster):
 @pytest.mark.filterwarnings("ignore::UserWarning")
 @pytest.mark.parametrize("seed", SEEDS)
 def test_a_random_road_gives_the_true_answer(cluster, client, tmp_path, seed):
-    road, who = ROADS[seed % len(ROADS)], Traveller(seed, cluster, client, tmp_path)
+    travel(ROADS[seed % len(ROADS)], seed, Traveller(seed, cluster, client, tmp_path))
+
+
+@pytest.mark.filterwarnings("ignore::UserWarning")
+@pytest.mark.parametrize("seed", SEEDS[::8])
+def test_a_merged_cohort_gives_the_true_answer(cluster, client, tmp_path, seed):
+    travel(merging, seed, Traveller(seed, cluster, client, tmp_path))
+
+
+def travel(road, seed, who):
     try:
         road(who)
     except Exception as error:

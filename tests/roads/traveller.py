@@ -1,6 +1,7 @@
 """Somebody who hands genotypes, lists and options to kinmul, each time in a form that is drawn at random."""
 
 import os
+import secrets
 import subprocess
 from dataclasses import replace
 from itertools import count
@@ -160,6 +161,14 @@ class Traveller:
             else:
                 cohort = self.command("cohorts", "append", cohort, batch, **options)
         return Given(cohort, [*given.parts, batch])
+
+    def merge(self, a, b, **options):
+        name = f"both-{secrets.token_hex(4)}"
+        if self.in_python:
+            self.client.merge(a.cohort, b.cohort, name, **options)
+        else:
+            self.command("cohorts", "merge", a.cohort, b.cohort, name=name, **options)
+        return Given(name, a.parts + b.parts)
 
     def view(self, given, **options):
         if self.in_python:

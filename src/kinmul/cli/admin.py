@@ -83,6 +83,20 @@ def _token_state(user: models.UserInfo) -> str:
     return "valid"
 
 
+def usage(
+    days: Annotated[int, typer.Option(min=1, help="Count the jobs that ended in so many days.")] = 30,
+    json: options.Json = False,
+) -> None:
+    """Show your jobs' CPU time and your stored bytes, or as an administrator each user's."""
+    found = connect().usage(days=days)
+    if json:
+        print_json(found)
+        return
+    remark(f"The jobs are those that ended since {found[0].since} (UTC), deleted ones included.")
+    rows = [(u.user, f"{u.jobs:,}", facts.duration(u.cpu_s), facts.size(u.stored_bytes)) for u in found]
+    print_rows([("USER", "JOBS", "CPU TIME", "STORED NOW"), *rows])
+
+
 @user.command()
 def data(name: Name, json: options.Json = False) -> None:
     """List a user's cohorts and jobs, without access to their contents."""

@@ -6,19 +6,22 @@ from typing import Annotated
 import typer
 
 from kinmul.cli import access, options
-from kinmul.cli.display import Terminal, bar, confirm, print_json, print_rows, remark
+from kinmul.cli.arguments import a_and_b
+from kinmul.cli.display import Terminal, bar, print_json, print_rows, remark
+from kinmul.cli.jobs import print_deleted
 from kinmul.client import facts
-from kinmul.client.cohorts import appending
+from kinmul.client.cohorts import appending, merging
 from kinmul.client.connection import connect
 from kinmul.data.cohorts.batches import read_batch
 from kinmul.data.cohorts.name_lists import mostly_not_found, read_lists
 from kinmul.data.cohorts.patterns import in_pattern_order
 from kinmul.data.cohorts.reading import OPTIONS, Filters, Reading
 from kinmul.data.cohorts.sources import read_source
+from kinmul.errors import Refused
 
 Which = Annotated[str, typer.Argument(metavar="COHORT", help="A cohort's name or ID.")]
 
-cohorts = typer.Typer(help="List, append to, filter, share and delete cohorts.")
+cohorts = typer.Typer(help="List, append to, filter, merge, share and delete cohorts.")
 
 
 @options.reading_without("align")
@@ -117,6 +120,33 @@ def filter_cohort(
 
 
 @cohorts.command()
+@options.all_reading
+def merge(
+    files: Annotated[
+        list[str],
+        typer.Argument(metavar="A B", help="Each is a stored cohort, a genotype file or a pattern."),
+    ],
+    name: Annotated[str, typer.Option(help="What to call the new cohort.")],
+    reading: Reading = options.READING,
+    json: options.Json = False,
+) -> None:
+    """Store the samples of two cohorts as one, at the markers that both have, and print its ID."""
+    client, notes = connect(), list[str]()
+    a, b = a_and_b(files, align=reading.align)
+    if b is None:
+        raise typer.BadParameter("a merge needs two cohorts", param_hint="A B")
+    with bar(f"merge {name}") as progress:
+        info = merging.merge(client._service, a, b, reading, name=name, progress=progress, note=notes.append)
+    for note in notes:
+        Terminal().note(note)
+    remark(f"Merged {info.samples:,} samples at {info.markers:,} markers.")
+    if json:
+        print_json(info)
+    else:
+        print(info.id)
+
+
+@cohorts.command()
 def share(which: Which, json: options.Json = False) -> None:
     """Let every user of the service use a cohort. `kinmul share` names users and groups instead."""
     access.share(which, everyone=True, json=json)
@@ -129,10 +159,24 @@ def unshare(which: Which, json: options.Json = False) -> None:
 
 
 @cohorts.command()
-def delete(which: Which, json: options.Json = False) -> None:
-    """Delete a cohort's genotypes. A name means all its versions that have no other, and an ID only one."""
-    cohort = connect().cohort(which)
-    cohort.delete()
-    if which == cohort.id and cohort.info.previous_version:
-        remark("An ID means one version. Any earlier ones stay stored and shared; see `kinmul cohorts`.")
-    confirm(f"Deleted cohort {cohort.id}.", {"id": cohort.id, "deleted": True}, json)
+def delete(
+    which: Annotated[list[str], typer.Argument(metavar="COHORT...", help="The cohorts' names or IDs.")],
+    json: options.Json = False,
+) -> None:
+    """Delete cohorts' genotypes. A name means all its versions that have no other, and an ID only one."""
+    client = connect()
+    found, user = {word: client.cohort(word) for word in which}, client.me().name
+    for word, cohort in found.items():
+        if cohort.info.user != user:
+            raise Refused("not-found", f"you have no cohort {word!r}; it is {cohort.info.user}'s")
+    for at, (word, cohort) in enumerate(found.items()):
+        try:
+            cohort.delete()
+        except Refused as refusal:
+            if refusal.reason != "not-found" or not at:  # or else it has gone with an earlier one
+                raise
+        if word == cohort.id and cohort.info.previous_version:
+            remark("An ID means one version. Any earlier ones stay stored and shared; see `kinmul cohorts`.")
+        remark(f"Deleted cohort {cohort.id}.")
+    if json:
+        print_deleted([cohort.id for cohort in found.values()], several=len(which) > 1)

@@ -20,7 +20,7 @@ from kinmul.client.job import Job
 from kinmul.client.requests import Monitor
 from kinmul.client.tiles.stored import StoredResult
 from kinmul.client.transport.transfer import Progress
-from kinmul.data.cohorts.source import Source, describe
+from kinmul.data.cohorts.source import Source, changes
 from kinmul.protocol import models
 
 INTERRUPTED = 130
@@ -69,8 +69,8 @@ class Terminal(Monitor):
 
     def uploading(self, *sources: Source) -> AbstractContextManager[Progress]:
         for source in sources:
-            if source.report:
-                remark(f"Markers and samples of {source.name}: {describe(source.report)}.")
+            for line in changes(source):
+                remark(line)
         doing = ("filter" if isinstance(source, StoredSource) else "upload" for source in sources)
         return bar(
             " and ".join(f"{verb} {Path(each.name).name}" for verb, each in zip(doing, sources, strict=True))

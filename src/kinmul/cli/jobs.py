@@ -78,13 +78,24 @@ def status(
     job_id: options.JobId, wait: Wait = False, archived: Archived = False, json: options.Json = False
 ) -> None:
     """Show a job's plan, how far it has come, and what it waits for."""
-    job = connect().job(job_id)
+    job = _any_job(job_id)
     if wait or archived:
         follow(job, archived=archived)
     if json:
         print_json(job.info)
     else:
         print_facts(facts.of_job(job.info))
+
+
+def _any_job(job_id: str) -> Job:
+    """Finds a job of the user's, or for an administrator anybody's."""
+    client = connect()
+    try:
+        return client.job(job_id)
+    except Refused as refusal:
+        if refusal.reason != "not-found" or not client.me().admin:
+            raise
+        return client.job(job_id, everyone=True)
 
 
 def jobs(
@@ -133,12 +144,28 @@ def _row(job: models.JobInfo) -> tuple[object, ...]:
 
 def cancel(job_id: options.JobId, json: options.Json = False) -> None:
     """Stop a job that has not ended."""
-    job = connect().job(job_id)
+    job = _any_job(job_id)
     job.cancel()
     confirm(f"Job {job.id} is {job.info.state}.", job.info, json)
 
 
-def delete(job_id: options.JobId, json: options.Json = False) -> None:
-    """Delete a job and its table."""
-    connect().job(job_id).delete()
-    confirm(f"Deleted job {job_id}.", {"id": job_id, "deleted": True}, json)
+def delete(
+    job_ids: Annotated[list[str], typer.Argument(metavar="JOB...", help="One job's ID, or several.")],
+    json: options.Json = False,
+) -> None:
+    """Delete jobs and their results. If one of them is not yours, none is deleted."""
+    client = connect()
+    found, user = list(map(client.job, dict.fromkeys(job_ids))), client.me().name
+    for job in found:
+        if job.info.user != user:
+            raise Refused("not-found", f"you have no job {job.id!r}; it is {job.info.user}'s")
+    for job in found:
+        job.delete()
+        remark(f"Deleted job {job.id}.")
+    if json:
+        print_deleted([job.id for job in found], several=len(job_ids) > 1)
+
+
+def print_deleted(ids: list[str], *, several: bool) -> None:
+    answers = [{"id": each, "deleted": True} for each in ids]
+    print_json(answers if several else answers[0])

@@ -39,6 +39,7 @@ COMMANDS = {
     "audit": ("access:audit", "Sharing"),
     "workers": ("admin:workers", "Running the service"),
     "user": ("admin:user", "Running the service"),
+    "usage": ("admin:usage", "Running the service"),
     "up": ("nodes:up", "Running the service"),
     "init": ("nodes:init", "Running the service"),
     "node": ("nodes:node", "Running the service"),

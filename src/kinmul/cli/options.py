@@ -9,7 +9,7 @@ from typing import Annotated, Any, Literal
 
 from typer import Argument, BadParameter, CallbackParam, Option
 
-from kinmul.data.cohorts.reading import LISTS, OPTIONS, Reading
+from kinmul.data.cohorts.reading import CHOICES, LISTS, OPTIONS, Reading
 
 _READING = "Choosing samples and markers"
 _ALLOWING = "Allowing what is usually a mistake"
@@ -90,7 +90,7 @@ def keywords(reading: Reading) -> dict[str, Any]:
 
 
 def _parameter(name: str) -> inspect.Parameter:
-    declared, as_text = OPTIONS[name], dict.fromkeys(LISTS, Path | None) | {"chr": str | None}
+    declared, as_text = OPTIONS[name], dict.fromkeys(LISTS, Path | None) | dict.fromkeys(CHOICES, str | None)
     option = Option(
         f"--{name.replace('_', '-')}",
         help=declared.metadata["description"],

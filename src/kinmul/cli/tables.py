@@ -10,7 +10,7 @@ from kinmul.analyses.kinds import OF_RELATIONSHIPS, OF_SEVERAL_STEPS
 from kinmul.analyses.pc_relate import PAIRS_OF
 from kinmul.cli import options
 from kinmul.cli.arguments import a_and_b
-from kinmul.cli.display import Terminal, bar, confirm, follow, following, showing_warnings
+from kinmul.cli.display import Terminal, bar, confirm, follow, following, remark, showing_warnings
 from kinmul.cli.grm import download_matrix
 from kinmul.cli.jobs import show_dry_run
 from kinmul.cli.kinship import download_pairs
@@ -33,7 +33,7 @@ _FETCHED = typer.Option("--out", "-o", help="The file or prefix to write, as for
 _UNRELATED = typer.Option(help="For kinship: also write a set of samples of which no two are related.")
 _FORMAT = typer.Option(help="For a relationship matrix, as in `kinmul grm`.")
 _BATCH = typer.Option(
-    help="A file or pattern that was appended to A. Give it for each batch, in their order."
+    help="A file or pattern that was appended to A, or merged with it. Give it for each, in their order."
 )
 _ABOVE = typer.Option(help="Keep only the entries greater than this, and write them as tab-separated text.")
 _SAMPLE = typer.Option(
@@ -130,7 +130,7 @@ def verify(
 ) -> None:
     """Recheck a downloaded table, .kin0 file, relationship matrix or PCA against your own files.
 
-    It needs no service.
+    It needs no service, and takes the options of the original commands from the provenance.
     """
     from kinmul.client.verify import verification  # Zarr takes a while to import
 
@@ -168,6 +168,8 @@ def verify(
         verdict = f"has passed a check of a sample: {verified.sampled}"
     scope = f" It has {verified.scope}." if verified.scope else ""
     scope += f" {unrelated} is an unrelated set by those pairs." if unrelated else ""
+    if verified.options:
+        remark(f"These options were taken from the provenance: {'; then '.join(verified.options)}")
     confirm(" ".join([f"{table} {verdict}.{scope} {hashes}.", *verified.caveats]), verified, json)
 
 

@@ -14,6 +14,8 @@ from kinmul.arithmetic.coding.code import Basis
 from kinmul.client.cohorts.appending import append
 from kinmul.client.cohorts.cohort import Cohort, comparing_alleles_s, paired_by_position
 from kinmul.client.cohorts.deriving import StoredSource, counting_s, derive
+from kinmul.client.cohorts.inputs import Input
+from kinmul.client.cohorts.merging import merge
 from kinmul.client.cohorts.upload import upload
 from kinmul.client.job import Job
 from kinmul.client.results.pairs import Pairs
@@ -125,6 +127,37 @@ class Client:
         reference = cohort.id if isinstance(cohort, Cohort) else cohort
         info = append(self._service, reference, source, reading, key=key, progress=progress, note=warn)
         return Cohort(self._service, info)
+
+    @with_options
+    def merge(
+        self,
+        a: Input,
+        b: Input,
+        name: str,
+        *,
+        progress: Progress | None = None,
+        missing: Missing | None = None,
+        align: bool = False,
+        autosomes: bool = False,
+        **options: Unpack[ReadingOptions],
+    ) -> Cohort:
+        """Stores the samples of two cohorts as one new cohort, at the markers that both have.
+
+        A warning says what each has lost, if any. The filters count both cohorts together. Missing calls are
+        always accepted.
+
+        Args:
+            a: A stored cohort, its ID or its name, or anything that `upload` takes. Its samples come first,
+                and the new cohort has its marker labels.
+            b: The second cohort.
+            name: What to call the new cohort. If another of your cohorts has this name, it loses it.
+            progress: Is called with the number of input chunks made, and their total.
+        """
+        reading = Reading(align=align, autosomes=autosomes, **options)
+        warn = partial(warnings.warn, stacklevel=4)
+        return Cohort(
+            self._service, merge(self._service, a, b, reading, name=name, progress=progress, note=warn)
+        )
 
     def submit(
         self,
@@ -386,9 +419,16 @@ class Client:
                 return counting_s(self.cohort(submission.a).info)
         return 0
 
-    def job(self, job_id: str) -> Job:
-        """Finds one of your jobs, or a shared one, by its ID, from any process and at any later time."""
-        return Job(self._service, self._service.call(models.JobInfo, "GET", path_of("jobs", job_id)))
+    def job(self, job_id: str, *, everyone: bool = False) -> Job:
+        """Finds one of your jobs, or a shared one, by its ID, from any process and at any later time.
+
+        Args:
+            everyone: Finds any user's job, to follow or cancel it but not to read its result. Only
+                administrators may.
+        """
+        query = {"everyone": everyone or None}
+        info = self._service.call(models.JobInfo, "GET", path_of("jobs", job_id), query=query)
+        return Job(self._service, info, everyone=everyone)
 
     def jobs(
         self,
@@ -417,7 +457,8 @@ class Client:
             "search": search,
         }
         found = self._service.call(list[models.JobInfo], "GET", "/jobs", query=query)
-        return [Job(self._service, info) for info in found]
+        user = self.me().name if everyone else None
+        return [Job(self._service, info, everyone=everyone and info.user != user) for info in found]
 
     def shared_jobs(self, *, limit: int | None = None, before: str | None = None) -> list[Job]:
         """Lists the jobs that are shared with you or your groups, newest first.
@@ -432,8 +473,7 @@ class Client:
 
     def cohort(self, id_or_name: str) -> Cohort:
         """Finds one of your cohorts, or a shared one, by its ID or its name."""
-        info = self._service.call(models.CohortInfo, "GET", path_of("cohorts", id_or_name))
-        return Cohort(self._service, info, by_name=id_or_name != info.id)
+        return Cohort._find(self._service, id_or_name)
 
     def cohorts(self) -> list[Cohort]:
         """Lists your own cohorts and the shared ones."""
@@ -443,6 +483,14 @@ class Client:
     def me(self) -> models.UserInfo:
         """The user whose token this client has, with their stored bytes and their quota."""
         return self._service.call(models.UserInfo, "GET", "/me")
+
+    def usage(self, *, days: int = 30) -> list[models.Usage]:
+        """Lists your jobs' CPU time and your stored bytes. An administrator gets those of each user.
+
+        Args:
+            days: Counts the jobs that ended in so many days, today included. Days begin at midnight UTC.
+        """
+        return self._service.call(list[models.Usage], "GET", "/usage", query={"days": days}, work_s=10)
 
     def renew_token(self) -> models.Token:
         """Returns a new token with a full lifetime. The old one works until you first use the new one."""

@@ -80,9 +80,15 @@ class Job(Generic[ResultT]):
     """A job that the service has accepted. `client.job(id)` finds it again from any process."""
 
     def __init__(
-        self, service: ServiceConnection, info: models.JobInfo, asked: models.Submission | None = None
+        self,
+        service: ServiceConnection,
+        info: models.JobInfo,
+        asked: models.Submission | None = None,
+        *,
+        everyone: bool = False,
     ) -> None:
         self._service, self._asked = service, asked
+        self._whose = {"everyone": everyone or None}  # as an administrator asks for another user's job
         self.info = info  # the service's latest answer
 
     def __repr__(self) -> str:
@@ -113,14 +119,14 @@ class Job(Generic[ResultT]):
         """Lists which worker ran which task, and when, under all of the job's owners."""
         spans: list[models.Span] = []
         while True:
-            path, query = f"/jobs/{self.id}/timeline", {"start": len(spans)}
+            path, query = f"/jobs/{self.id}/timeline", {"start": len(spans), **self._whose}
             spans += (page := self._service.call(list[models.Span], "GET", path, query=query, work_s=1))
             if len(page) < models.TIMELINE_PAGE:
                 return spans
 
     def cancel(self) -> None:
         """Stops the job. One that has already ended stays as it is."""
-        self.info = self._service.call(models.JobInfo, "POST", f"/jobs/{self.id}/cancel")
+        self.info = self._service.call(models.JobInfo, "POST", f"/jobs/{self.id}/cancel", query=self._whose)
 
     def delete(self) -> None:
         """Deletes the job and its result, and stops it first if it is running."""
@@ -277,7 +283,7 @@ class Job(Generic[ResultT]):
     def _outcome(self, wait_s: float, timeout_s: float, flags: dict[str, bool], **more: int) -> Outcome:
         query = {name: value or None for name, value in {"wait": round(wait_s, 3), **flags}.items()} | more
         outcome = self._service.call(
-            Outcome, "GET", f"/jobs/{self.id}", query=query, work_s=wait_s, timeout_s=timeout_s
+            Outcome, "GET", f"/jobs/{self.id}", query=query | self._whose, work_s=wait_s, timeout_s=timeout_s
         )
         self.info = outcome.report()
         return outcome

@@ -41,7 +41,7 @@ from kinmul.client.transport.service import validated
 from kinmul.data.cohorts.name_lists import listed_in
 from kinmul.data.cohorts.reading import NameList, Reading
 from kinmul.data.cohorts.source import Source
-from kinmul.data.labels import Step
+from kinmul.data.labels import HOW_TO_MERGE, Step
 from kinmul.data.packing import MISSING, pack
 from kinmul.data.tallies import MISSED, WEIGHED
 from kinmul.errors import JobFailed, KinmulError, Refused
@@ -98,7 +98,7 @@ def request_pairs(
     if new:
         raise Refused("bad-input", "a batch changes all of PC-Relate's pairs; leave out --new")
     if b is not None:
-        raise Refused("bad-input", "PC-Relate finds the pairs within one cohort; leave out B, or merge them")
+        raise Refused("bad-input", f"PC-Relate finds the pairs within one cohort; {HOW_TO_MERGE}")
     return _request(client, a, reading, computing, monitor, how, "pc-relate", minimum, all_chromosomes)
 
 

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from kinmul.analyses.steps.pca import COMPONENTS, PASSES
 from kinmul.client import requests
 from kinmul.client.cohorts.cohort import Cohort
-from kinmul.client.cohorts.inputs import Input, read_inputs
+from kinmul.client.cohorts.inputs import Input, read_inputs, resolve
 from kinmul.client.connection import Client, connect
 from kinmul.client.export.eigenvec import read_loadings
 from kinmul.client.requests import Computing, Monitor, PreparedJob, deleted_if_refused
@@ -155,7 +155,7 @@ def request_projection(
     """The loadings are uploaded as a second cohort, so they are as durable and as private as one."""
     with monitor.reading():
         loadings = onto._labelled_loadings() if isinstance(onto, Components) else read_loadings(Path(onto))
-        given, reading = requests.resolve(client, b), read_lists(reading)
+        given, reading = resolve(client._service, b), read_lists(reading)
         [cohort] = read_inputs(given, None, replace(reading, autosomes_if_known=not all_chromosomes))
         held, cohort = loadings.match(cohort, reading)
         loadings.require_to_place(held, cohort)

@@ -196,8 +196,9 @@ def _open(a: "Input", client: "Client | None", reading: Reading) -> Source:
             )
     elif isinstance(word, os.PathLike | list | tuple):
         return read_source(word, reading)
-    from kinmul.client.cohorts.inputs import read_inputs
+    from kinmul.client.cohorts.inputs import read_inputs, resolve
     from kinmul.client.connection import connect
-    from kinmul.client.requests import resolve
 
-    return read_inputs(resolve(client or connect(), word) if isinstance(word, str) else a, None, reading)[0]
+    return read_inputs(
+        resolve((client or connect())._service, word) if isinstance(word, str) else a, None, reading
+    )[0]

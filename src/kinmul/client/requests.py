@@ -14,7 +14,7 @@ from kinmul.analyses.sampling import Screen
 from kinmul.client.cohorts import upload as uploading
 from kinmul.client.cohorts.cohort import Cohort, comparing_alleles_s, paired_by_position
 from kinmul.client.cohorts.deriving import StoredSource
-from kinmul.client.cohorts.inputs import Input, read_inputs
+from kinmul.client.cohorts.inputs import Input, read_inputs, resolve
 from kinmul.client.cohorts.lookups import spread
 from kinmul.client.connection import Client
 from kinmul.client.job import Job, ResultT, prepare_for_results
@@ -25,7 +25,6 @@ from kinmul.client.results.table import Table
 from kinmul.client.transport.service import validated
 from kinmul.client.transport.transfer import Progress
 from kinmul.data.chunks import chunk_count
-from kinmul.data.cohorts import files
 from kinmul.data.cohorts.name_lists import mostly_not_found
 from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.source import Source
@@ -136,7 +135,7 @@ def request_kinship(
     new: bool = False,
 ) -> PreparedJob[Pairs]:
     if new:
-        a, b = resolve(client, a), None if b is None else resolve(client, b)
+        a, b = resolve(client._service, a), None if b is None else resolve(client._service, b)
         if not any(isinstance(side, Cohort) and side.info.new_from for side in (a, b)):
             raise Refused(
                 "bad-input", "--new needs a stored cohort that has grown; see `kinmul cohorts append`"
@@ -196,7 +195,7 @@ def _store(
 ) -> _Stored:
     """`pairs` says what is wanted of the two, if that allows a lookup to leave its panel as it is."""
     client.me()  # a wrong address or token should show before the files are read
-    a, b = resolve(client, a), None if b is None else resolve(client, b)
+    a, b = resolve(client._service, a), None if b is None else resolve(client._service, b)
     given = [a] if b is None else [a, b]
     sides: Sequence[Cohort | Source] = [side for side in given if isinstance(side, Cohort)]
     lookup, markers_of, new_from = None, None, list(map(_first_newcomer, sides))
@@ -296,35 +295,3 @@ def _upload(
             raise failures[0] from failures[0].__cause__
         finally:
             helper.shutdown(wait=not failures or isinstance(failures[0], Refused))
-
-
-def resolve(client: Client, named: Input) -> Input:
-    """A string without a slash may name files or a stored cohort. One that names both is refused."""
-    if isinstance(named, list | tuple) and len(named) == 1 and isinstance(named[0], str):
-        named = named[0]
-    if not isinstance(named, str) or "/" in named:
-        return named
-    cohort, paths = _stored(client, named), files.matching(named)
-    if cohort and paths:
-        raise Refused(
-            "bad-input",
-            f"{named!r} is ambiguous: it names both the stored cohort {cohort.id} ({cohort.shape[0]:,} "
-            f"samples, {cohort.shape[1]:,} markers) and {paths[0]} in this folder; write {cohort.id} for the "
-            f"cohort, or ./{named} for the files",
-        )
-    if not (cohort or files.is_path(named)):
-        raise Refused("not-found", f"{named!r} is neither a file nor a stored cohort; see `kinmul cohorts`")
-    return cohort or named
-
-
-def _stored(client: Client, name: str) -> Cohort | None:
-    try:
-        validated(models.Submission, a=name)
-    except Refused:  # no cohort can have this name or ID
-        return None
-    try:
-        return client.cohort(name)
-    except Refused as refusal:
-        if refusal.reason != "not-found":
-            raise
-        return None

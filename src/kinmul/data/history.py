@@ -4,6 +4,8 @@ The steps are one flat list. A client ends those that it has applied with the st
 `append` step, and before it its own steps, whose names begin with "batch's ". Batches that were prepared
 alike share those, so a register that gets a batch every day keeps a short record. See
 journal/a-methods-paragraph-from-the-steps.md.
+
+A merged cohort begins with the step `merge`. The steps of its two parts have the prefixes in `OF_PARTS`.
 """
 
 from collections import Counter
@@ -16,14 +18,16 @@ CLIENT = "client"  # its value is the client's build
 POOLED = "pooled"  # the next filters counted two cohorts together. Its value is their number of samples
 NONFOUNDERS = "nonfounders"  # the next Hardy-Weinberg test took every sample for a founder
 OF_BATCH = "batch's "
+OF_PARTS = ("first part's ", "second part's ")
 UNRECORDED = "unrecorded"  # it stands for steps that the record had no room for
 MOST_OTHER_STEPS = 300  # beside MOST_NOTES appends. Both leave room for the steps of later filters
 MOST_OF_BATCH = 40
+MOST_OF_PART = 70  # so that both parts lie in the half of the record that `_with_room` keeps
 
 # The first step of batches that were prepared alike. Its value lists their numbers, as in "2-5,7", and its
 # samples are those of the cohort after the last of them. The first upload is batch 1.
 _NUMBERS = OF_BATCH + "numbers"
-_SETTINGS = ("chr", ABSENT, CLIENT)  # the text in other steps names files and cohorts
+_SETTINGS = ("chr", "not-chr", ABSENT, CLIENT)  # the text in other steps names files and cohorts
 
 
 @dataclass
@@ -65,7 +69,7 @@ def stages(steps: Sequence[Step]) -> list[Stage]:
                 found.append(last := Appends([], is_complete=True))
             last.steps.append(step)
             last.is_complete = at < MOST_NOTES  # earlier versions kept so many steps, and the latest append
-        elif step.step != APPEND:
+        elif step.step != APPEND and not step.step.startswith(OF_PARTS):
             if not isinstance(last, list):
                 found.append(last := [])
             last.append(step)
@@ -92,6 +96,39 @@ def with_batch(steps: Sequence[Step], of_batch: Sequence[Step], append: Step, ad
     if len(appends) >= MOST_NOTES and latest:  # that batch is still counted among those
         del grown[appends[-1]]
     return [*grown, append]
+
+
+def of_batch(steps: Sequence[Step], number: int) -> list[Step]:
+    """Returns the steps of the batch with this number, if they are recorded."""
+    for stage in stages(steps):
+        spans = [span.split("-") for span in stage.numbers.split(",")] if isinstance(stage, Batches) else []
+        if isinstance(stage, Batches) and any(int(span[0]) <= number <= int(span[-1]) for span in spans):
+            return stage.steps
+    return []
+
+
+def as_steps(numbers: str, steps: Iterable[Step]) -> list[Step]:
+    """Returns a record of the batches with these numbers, which a result's provenance lists apart."""
+    return [Step(_NUMBERS, numbers, 0, 0, {}), *(step._replace(step=OF_BATCH + step.step) for step in steps)]
+
+
+def of_parts(*parts: Sequence[Step]) -> list[Step]:
+    """Returns the steps by which a merged cohort records its two parts. A long history is left out."""
+    found: list[Step] = []
+    for prefix, steps in zip(OF_PARTS, parts, strict=True):
+        if len(steps) > MOST_OF_PART:
+            steps = [Step(UNRECORDED, None, steps[-1].samples, steps[-1].markers, {})]
+        found += [step._replace(step=prefix + step.step) for step in steps]
+    return found
+
+
+def parts(steps: Sequence[Step]) -> list[list[Step]]:
+    """Returns the steps of a merged cohort's two parts, and an empty list for any other cohort."""
+    found = [
+        [step._replace(step=step.step.removeprefix(prefix)) for step in steps if step.step.startswith(prefix)]
+        for prefix in OF_PARTS
+    ]
+    return found if all(found) else []
 
 
 def with_clients(steps: Iterable[Step]) -> list[Step]:

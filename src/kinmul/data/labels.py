@@ -17,6 +17,10 @@ DECLARED = "chr-set"  # the step that records how many autosomes a file declares
 HAPLOID = "haploid"  # the step that records that a file declares one copy of each chromosome
 ABSENT = "absent"  # the step that records what --absent said of a file that has only variant sites
 APPEND = "append"  # the step that records a batch of further samples
+MERGE = "merge"  # the first step of a cohort that was made of two
+HOW_TO_MERGE = (
+    "make one cohort of them with `kinmul cohorts merge A B --align --name NAME`, and use that name"
+)
 MOST_NOTES = 500  # files, and steps, that a grown cohort names. It leaves room for those of later filters
 COUNTS_FIRST = "counted-allele"  # the step that records that a frame names the allele which it counts
 # A pedigree's letters: M, F or U for a sample's sex, in lower case if a parent of it is listed.
@@ -78,7 +82,7 @@ class SourceLabels:
 
     def with_history(self, steps: Sequence["Step"]) -> "SourceLabels":
         """Adds what a cohort's steps say about the meaning of an ID."""
-        has_grown = any(step.step == APPEND for step in steps)
+        has_grown = any(step.step in (APPEND, MERGE) for step in steps)
         most_rows = max((step.samples for step in steps), default=0)
         return replace(self, zero_is_unknown=has_grown, most_rows=most_rows)
 

@@ -1,7 +1,7 @@
 """Finds out how many autosomes a cohort's species has, and whether it is haploid.
 
-A file may declare that. One that does not is read as people's, in which PLINK writes X, Y and MT as 23, 24
-and 26, unless its markers speak against it. Then autosomes are not chosen from it.
+A file or --chr-set may declare that. A cohort without a declaration is read as people's, in which PLINK
+writes X, Y and MT as 23, 24 and 26, unless its markers speak against it. Then it has no known autosomes.
 """
 
 import contextlib
@@ -9,7 +9,7 @@ import gzip
 import re
 import zlib
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from itertools import groupby
 from operator import itemgetter
 from pathlib import Path
@@ -23,8 +23,10 @@ from kinmul.data.labels import (
     HUMAN_AUTOSOMES,
     Step,
     bare_name,
+    is_haploid,
     is_not_human,
     numbered_past_22,
+    recorded_autosomes,
 )
 from kinmul.data.panel import bad_file
 from kinmul.errors import Refused
@@ -66,13 +68,13 @@ _HUMAN_ENDS = (
     52,
 )
 _REMEDY = (
-    "If it has only autosomes, leave out --autosomes, and give kinship and grm --all-chromosomes. Otherwise "
-    "use a .pgen or VCF that declares the species, as `plink2 --chr-set 26` or `--human` writes it"
+    "Give the species' number of autosomes with --chr-set, such as 29 for cattle, 26 for sheep or 22 for "
+    "people. A number that you give at upload is remembered"
 )
 
 
 class Declaration(NamedTuple):
-    """What a ##chrSet line says about the species."""
+    """What a ##chrSet line or --chr-set says about the species."""
 
     autosomes: int
     haploid: bool
@@ -84,6 +86,20 @@ class Declaration(NamedTuple):
         """The steps by which a cohort of this size remembers it."""
         steps = [Step(DECLARED, self.autosomes, samples, markers, {})]
         return [*steps, Step(HAPLOID, None, samples, markers, {})] if self.haploid else steps
+
+
+def recorded(steps: Sequence[Step]) -> Declaration | None:
+    """Returns the species that a cohort's steps remember, if any."""
+    autosomes = recorded_autosomes(steps)
+    return Declaration(autosomes, is_haploid(steps)) if autosomes else None
+
+
+def agreed(name: str, own: Declaration | None, chr_set: int | None) -> Declaration | None:
+    """Returns the species that a cohort declares itself or by --chr-set. Refuses if the two differ."""
+    given = Declaration(abs(int(chr_set)), haploid=chr_set < 0) if chr_set else None
+    if own and given and own != given:
+        raise Refused("bad-input", f"{name} was declared to have {own}, and --chr-set says {given}")
+    return own or given
 
 
 class Census:

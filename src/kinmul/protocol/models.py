@@ -64,7 +64,7 @@ first changes anything, so a copy that arrives late undoes no later change.
 
 import re
 from collections.abc import Mapping, Sequence
-from datetime import datetime
+from datetime import date, datetime
 from typing import Annotated, Any, Literal
 
 from pydantic import AfterValidator, BaseModel, ConfigDict, Field, WithJsonSchema
@@ -353,6 +353,15 @@ class Derivation(RequestBody):
     rows: NumberList  # the parent's samples that make this chunk and those after it, in ascending order
     columns: NumberList  # the parent's markers, in their new order. At -1 all have no copy, and at -2 no call
     swapped: NumberList  # the places among `columns` of the markers that are to count their other allele
+    # To merge two cohorts with the same markers, name them. `rows` then numbers their samples in turn. One is
+    # the upload's parent, and the other must be your own, or come from the same colleague's cohort.
+    cohorts: tuple[Name, Name] | None = None
+
+
+TWO_BORROWED = (
+    "a merged cohort can have the genotypes of only one cohort of a colleague's, since it ends with that "
+    "share; ask an owner to merge the two, and to share the result"
+)
 
 
 class DerivedChunks(ResponseBody):
@@ -667,6 +676,14 @@ class UserInfo(ResponseBody):
     expired: bool = False
     renewable: bool = True
     erased: bool = False
+
+
+class Usage(ResponseBody):
+    user: str
+    since: date  # in UTC
+    jobs: int  # that have ended since then, deleted ones included
+    cpu_s: float  # of their tasks on the workers
+    stored_bytes: int  # now
 
 
 class GroupInfo(ResponseBody):

@@ -12,7 +12,10 @@ from kinmul.protocol.numbers import Numbers
 
 
 def of_markers(parent: str, markers: int, columns: Numbers, swapped: Numbers) -> str:
-    """What all chunks of a cohort share. `parent` is its parent's digest, and `markers` the parent's."""
+    """What all chunks of a cohort share. `parent` is its parent's digest, and `markers` the parent's.
+
+    For a merge, `parent` is the digests of its two cohorts, one after the other.
+    """
     return _hash(parent, markers, columns.astype("<i8").tobytes(), swapped.astype("<i8").tobytes())
 
 

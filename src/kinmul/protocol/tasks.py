@@ -268,6 +268,11 @@ class Derive(Message, frozen=True):
     columns: bytes
     swapped: bytes  # the places among `columns` of the markers that are to count their other allele
     store_if: tuple[bytes, ...] = msgspec.field(default=(), name="stage_if")  # what others have answered
+    second: CohortFacts | None = None  # of a merge. `rows` numbers its samples after those of the parent
+
+    @property
+    def cohorts(self) -> list[CohortFacts]:
+        return [self.parent, self.second] if self.second else [self.parent]
 
 
 class Hold(Message, frozen=True):

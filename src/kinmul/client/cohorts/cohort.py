@@ -45,6 +45,11 @@ class Cohort:
         self._by_name = by_name
         self.info = info
 
+    @classmethod
+    def _find(cls, service: ServiceConnection, id_or_name: str) -> "Cohort":
+        info = service.call(models.CohortInfo, "GET", path_of("cohorts", id_or_name))
+        return cls(service, info, by_name=id_or_name != info.id)
+
     def __repr__(self) -> str:
         called = f" {self.name!r}" if self.name else ""
         return f"<kinmul.Cohort {self.id}{called}: {self.shape[0]:,} samples x {self.shape[1]:,} markers>"

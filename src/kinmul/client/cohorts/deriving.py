@@ -6,8 +6,9 @@ into a new cohort, which is stored as an upload is.
 
 import gc
 import uuid
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from functools import partial
 
 import msgspec
 import numpy as np
@@ -25,7 +26,7 @@ from kinmul.client.transport.service import FAULTY_COORDINATOR, ServiceConnectio
 from kinmul.client.transport.transfer import Progress
 from kinmul.data import chunks
 from kinmul.data.cohorts.reading import Missing
-from kinmul.data.cohorts.source import refuse_missing
+from kinmul.data.cohorts.source import Source, refuse_missing
 from kinmul.data.cohorts.view import View
 from kinmul.data.id_blocks import IdList
 from kinmul.data.labels import UNKNOWN_ALLELE, UNNAMED, Marker, SourceLabels, Step, are_a_frames
@@ -205,15 +206,45 @@ def derive(
     An unnamed, private one is a view. It is made once, and found again until it is given a name.
     """
     refuse_stored_missing(source)
-    whole = validated(models.Completion, digests=[], labels=labels_of(source), name=name, shared=shared)
-    completion, id_blocks = ids.set_apart(whole)
     lists = source.rows, source.columns, np.flatnonzero(source.swapped)
     choice = b"" if name or shared else choices.encode(choices.Choice(*map(numbers.compress, lists)))
+    make = partial(_make_chunks, service, [source.parent], *lists, progress)
+    return _store(service, source, source.parent, make, choice, name=name, shared=shared)
+
+
+def stack(
+    service: ServiceConnection,
+    source: Source,
+    parts: Sequence[models.CohortInfo],
+    parent: models.CohortInfo,
+    *,
+    name: str,
+    progress: Progress | None,
+) -> models.CohortInfo:
+    """Stores all samples of two cohorts with the same markers as one, with the labels of `source`."""
+    lists = np.arange(source.samples), np.arange(source.markers), np.arange(0)
+    make = partial(_make_chunks, service, parts, *lists, progress)
+    return _store(service, source, parent, make, b"", name=name, shared=False)
+
+
+def _store(
+    service: ServiceConnection,
+    source: Source,
+    parent: models.CohortInfo,
+    make_chunks: Callable[[models.Upload], list[str]],
+    choice: bytes,
+    *,
+    name: str | None,
+    shared: bool,
+) -> models.CohortInfo:
+    """Begins an upload, has workers make its chunks, and completes it. With a `choice`, it is a view."""
+    whole = validated(models.Completion, digests=[], labels=labels_of(source), name=name, shared=shared)
+    completion, id_blocks = ids.set_apart(whole)
     request = models.NewUpload(
-        key=uuid.uuid4().hex if name or shared else _key(source, completion),
+        key=_key(source, completion) if choice and isinstance(source, StoredSource) else uuid.uuid4().hex,
         samples=source.samples,
         markers=source.markers,
-        parent=source.parent.id,
+        parent=parent.id,
         view=models.NewView(digest=chunks.digest(choice), size=len(choice)) if choice else None,
     )
     # Commands with the same filters share an unnamed upload, and one that is refused gives it up.
@@ -223,7 +254,7 @@ def derive(
         tries += 1
         try:
             ids.send(service, upload.id, completion.ids, id_blocks)
-            digests = _make_chunks(service, source, upload, progress)
+            digests = make_chunks(upload)
             body = completion.model_copy(
                 update={"digests": digests, "namings": upload.namings, "choice": choice.decode()}
             )
@@ -245,17 +276,25 @@ def derive(
 
 
 def _make_chunks(
-    service: ServiceConnection, source: StoredSource, upload: models.Upload, progress: Progress | None
+    service: ServiceConnection,
+    cohorts: Sequence[models.CohortInfo],
+    all_rows: Numbers,
+    chosen: Numbers,
+    turned: Numbers,
+    progress: Progress | None,
+    upload: models.Upload,
 ) -> list[str]:
-    step, digests = chunks.chunk_rows(source.markers), list[str]()
-    parent, turned = source.parent, np.flatnonzero(source.swapped)
-    columns, swapped = numbers.to_text(source.columns), numbers.to_text(turned)
-    markers = receipts.of_markers(parent.digest, parent.markers, source.columns, turned)
+    """Returns the digests of the chunks that workers make of these rows and markers of one cohort, or two."""
+    parent, step, digests = cohorts[0], chunks.chunk_rows(len(chosen)), list[str]()
+    columns, swapped = numbers.to_text(chosen), numbers.to_text(turned)
+    markers = receipts.of_markers("".join(each.digest for each in cohorts), parent.markers, chosen, turned)
     for first in range(0, upload.chunks, BATCH):
-        rows = source.rows[first * step : (first + BATCH) * step]
+        rows = all_rows[first * step : (first + BATCH) * step]
         asked = models.Derivation(
             first_chunk=first, rows=numbers.to_text(rows), columns=columns, swapped=swapped
         )
+        if cohorts[1:]:
+            asked = asked.model_copy(update={"cohorts": (parent.id, cohorts[1].id)})
         path, work_s = f"/uploads/{upload.id}/derive", _work_s(parent, rows)
         made = service.call(
             models.DerivedChunks, "POST", path, asked, query={"receipts": True}, work_s=work_s

@@ -6,6 +6,7 @@ from contextlib import nullcontext
 from dataclasses import replace
 
 from kinmul.client.cohorts.cohort import Cohort
+from kinmul.client.transport.service import ServiceConnection, validated
 from kinmul.data.cohorts import absent, files
 from kinmul.data.cohorts.frequencies import filter_by_calls
 from kinmul.data.cohorts.name_lists import read_lists, refuse_borrowed_lines
@@ -14,7 +15,9 @@ from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.source import Source
 from kinmul.data.cohorts.sources import Genotypes, only_autosomes, read_source
 from kinmul.data.formats.marker_lists import equal_lists_read_once
+from kinmul.data.labels import HOW_TO_MERGE
 from kinmul.errors import Refused
+from kinmul.protocol import models
 
 Input = Genotypes | Cohort
 
@@ -92,3 +95,45 @@ def _same(a: Input, b: Input) -> bool:
     if isinstance(a, Cohort) and isinstance(b, Cohort):
         return a.id == b.id
     return a is b
+
+
+def resolve(service: ServiceConnection, named: Input) -> Input:
+    """A string without a slash may name files or a stored cohort. One that names both is refused."""
+    if isinstance(named, list | tuple) and len(named) == 1 and isinstance(named[0], str):
+        named = named[0]
+    for word in named if isinstance(named, list | tuple) else ():
+        if (
+            isinstance(word, str)
+            and not (files.is_path(word) or files.matching(word))
+            and _stored(service, word)
+        ):
+            raise Refused(
+                "bad-input",
+                f"{word!r} is a stored cohort; to analyse its samples with others, {HOW_TO_MERGE}",
+            )
+    if not isinstance(named, str) or "/" in named:
+        return named
+    cohort, paths = _stored(service, named), files.matching(named)
+    if cohort and paths:
+        raise Refused(
+            "bad-input",
+            f"{named!r} is ambiguous: it names both the stored cohort {cohort.id} ({cohort.shape[0]:,} "
+            f"samples, {cohort.shape[1]:,} markers) and {paths[0]} in this folder; write {cohort.id} for the "
+            f"cohort, or ./{named} for the files",
+        )
+    if not (cohort or files.is_path(named)):
+        raise Refused("not-found", f"{named!r} is neither a file nor a stored cohort; see `kinmul cohorts`")
+    return cohort or named
+
+
+def _stored(service: ServiceConnection, name: str) -> Cohort | None:
+    try:
+        validated(models.Submission, a=name)
+    except Refused:  # no cohort can have this name or ID
+        return None
+    try:
+        return Cohort._find(service, name)
+    except Refused as refusal:
+        if refusal.reason != "not-found":
+            raise
+        return None

@@ -68,16 +68,19 @@ def _from_steps(recorded: Sequence[Sequence[Step]], cohorts: int, batches: int) 
         of_other = next((step.counts for step in reversed(others) if step.step == "align"), {})
         lacked = "dropped_unshared" in of_other
         guessed |= was_filled_by_guess(steps) or (is_aligned and lacked and not declared_word(steps))
-    appends = [step for step in recorded[0] if step.step == APPEND]
-    guessed |= any(map(has_gaps_by_guess, appends))
-    # A batch's step does not keep the word `missing`, and that word changes no call.
-    of_batches = [_word(set(step.counts), is_needed=True) for step in appends] + ["missing"] * batches
+    guessed |= any(has_gaps_by_guess(step) for step in recorded[0] if step.step == APPEND)
     words = ",".join(word or "missing" for word in on_aligning) if any(on_aligning) else None
     caveat = (
         "Nobody declared what the sites mean that a file does not list, so they were read as they were for "
         "the result. If a file has only variant sites, or was filtered, compute it again with --absent."
     )
-    return Words(on_reading, of_batches[:batches], words, (caveat,) if guessed else ())
+    return Words(on_reading, of_batches(recorded[0], batches), words, (caveat,) if guessed else ())
+
+
+def of_batches(steps: Sequence[Step], count: int) -> list[str | None]:
+    """Returns the words of so many batches. Their steps do not keep `missing`, which changes no call."""
+    words = [_word(set(step.counts), is_needed=True) for step in steps if step.step == APPEND]
+    return [*words, *["missing"] * count][:count]
 
 
 def _word(counts: set[str], *, is_needed: bool) -> str | None:

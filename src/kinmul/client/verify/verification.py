@@ -16,17 +16,16 @@ from numpy.typing import NDArray
 
 from kinmul.client import facts
 from kinmul.client.cohorts.cohort import Cohort
-from kinmul.client.cohorts.inputs import read_inputs
 from kinmul.client.export import pcs
 from kinmul.client.export.destinations import sidecar
 from kinmul.client.transport.transfer import Progress, in_parallel
 from kinmul.client.verify import (
-    absent_words,
     ancestry,
     grm_verification,
     model_choices,
     pair_notes,
     pca_verification,
+    preparing,
     recheck,
     recount,
     rescreen,
@@ -41,19 +40,9 @@ from kinmul.client.verify.pair_verification import (
 )
 from kinmul.client.verify.sampling import Sample, Sampled, only
 from kinmul.data import chunks
-from kinmul.data.cohorts.absent import words_for
-from kinmul.data.cohorts.batches import (
-    filters_apart,
-    left_to_filter,
-    lists_of_batches,
-    only_filters,
-    read_grown,
-)
-from kinmul.data.cohorts.name_lists import read_lists
 from kinmul.data.cohorts.reading import Missing, Reading, ReadingOptions, with_options
 from kinmul.data.cohorts.source import Source
-from kinmul.data.cohorts.sources import Genotypes, read_source
-from kinmul.data.labels import Step
+from kinmul.data.cohorts.sources import Genotypes
 from kinmul.errors import Corrupt, Refused
 
 BLOCK_ENTRIES = 1 << 22
@@ -75,6 +64,7 @@ class Verified:
     sampled: Sampled | None = None  # if only a sample was checked
     scope: str | None = None  # which pairs belong in a list, if not all do; others were not looked for
     caveats: tuple[str, ...] = ()  # a sentence on each thing that was taken on trust
+    options: tuple[str, ...] = ()  # those that the provenance supplied, for each command in turn
 
 
 @dataclass(frozen=True)
@@ -113,18 +103,18 @@ def verify(
 ) -> Verified:
     """Checks every entry of a saved table against your own genotypes, without the service.
 
-    Give it the same inputs and options as `kinmul.multiply`. It raises `Refused` if the table was made from
+    Give it the inputs that the result was made from. It takes their options from the result's provenance,
+    and an option that you give replaces the recorded one. It raises `Refused` if the result was made from
     other inputs, and `Corrupt` if an entry is wrong. The table and the inputs need not fit in memory.
 
-    For a .kin0 file, give it those of `kinmul.kinship`. Every pair of samples is examined, to show that
-    none is left out, so the time grows with the square of their number. So it does for a list of large
-    entries, and for a relationship matrix, for which you give the inputs and options of `kinmul.grm`.
+    For a .kin0 file, every pair of samples is examined, to show that none is left out. So the time grows with
+    the square of their number, as it does for a list of large entries and for a relationship matrix.
 
     Args:
         path: The .zarr or .npy table, a list of its large entries, a .kin0 file, or a matrix's .grm.bin,
             .grm.sp, .grm.mtx or .grm.txt file, or the .eigenvec file of `kinmul.pca` or `kinmul.project`.
         a: Samples by markers: a path, a pattern or a list of paths, an array, a DataFrame or DataArray.
-        b: The second cohort. Without it, the table must be A·Aᵀ.
+        b: The second cohort, or the second part of a merged cohort.
         progress: Is called with the number of the table's blocks that are checked, and their total.
         min: For a list or a sparse matrix, the least kinship or entry that belongs in it. By default its
             provenance says.
@@ -132,7 +122,7 @@ def verify(
             as many others. The inputs are still read whole. Printing `.sampled` says what that proves.
         screen: With "auto", a random part of the markers may rule out most pairs of a large list. A pair that
             was left out then goes unseen with a probability of at most 2^-90. "full" counts every pair.
-        batches: What was appended to A, in that order.
+        batches: What was appended to A or merged with it, in that order, and then likewise for B.
         onto: For a projection, the prefix of the components that it was made on.
         unrelated: For a .kin0 file, the list of unrelated samples that was written with it.
         all_chromosomes: For kinship or a matrix, counts X, Y and MT too, which are otherwise left out.
@@ -143,120 +133,48 @@ def verify(
     part = Sample(sample, may_screen=screen == "auto")
     if isinstance(batches, str | os.PathLike) or hasattr(batches, "shape"):
         raise Refused("bad-input", "batches is a list, with a path or an array for each batch")
-    recorded: list[list[Step]] = [[], []]
+    if any(isinstance(each, Cohort) for each in (a, b, *batches)):
+        raise Refused("bad-input", "a table is verified against your own files, not against stored cohorts")
+    path, record = Path(path), preparing.Record()
     with suppress(Corrupt, Refused):  # the check of each kind of result says what is wrong with its record
-        recorded = _recorded_steps(Path(path))
-    words = absent_words.choose(recorded, reading, 1 if b is None else 2, len(batches))
-    given = reading = replace(read_lists(reading), absent=words.on_aligning)
-    if batches:
-        steps = _recorded_steps(Path(path))[0]
-        only_batches = lists_of_batches(steps) if b is None else set()  # or they may be B's
-        a = read_grown(a, batches, reading, steps, only_batches, [words.on_reading[0], *words.of_batches])
-        reading = left_to_filter(reading, steps, only_batches)
-        if reading.absent:  # the parts have been read by their own words
-            given, reading = (_with_first_word(each, "missing") for each in (given, reading))
-    else:
-        a = _as_stored(a, words.on_reading[0], reading, 0)
-    b = None if b is None else _as_stored(b, words.on_reading[1], reading, 1)
-    checked = _verify_any(
-        Path(path),
-        a,
-        b,
-        reading,
-        given,
-        part,
-        progress,
-        min,
-        onto,
-        unrelated,
-        all_chromosomes=all_chromosomes,
+        record = _record_of(path)
+    prepared = preparing.prepare(record, a, b, batches, reading, path)
+    listed = (
+        None
+        if path.suffix == ".eigenvec" or path.name.endswith(grm_verification.ENDINGS)
+        else listed_in(path)
     )
-    return replace(checked, caveats=checked.caveats + words.caveats)
-
-
-def _with_first_word(reading: Reading, word: str) -> Reading:
-    return replace(reading, absent=",".join([word, *reading.absent_words[1:]]))
-
-
-def _as_stored(genotypes: Genotypes, word: str | None, reading: Reading, side: int) -> Genotypes:
-    """Fills a merged file's gaps now, if the command that aligned it has overridden its word."""
-    if (
-        word != "merged"
-        or reading.absent_words[side:][:1] in ([], ["merged"])
-        or isinstance(genotypes, Cohort)
-    ):
-        return genotypes
-    return read_source(genotypes, replace(only_filters(reading, ()), absent=word))
-
-
-def _verify_any(
-    path: Path,
-    a: Genotypes,
-    b: Genotypes | None,
-    reading: Reading,
-    given: Reading,
-    part: Sample,
-    progress: Progress | None,
-    min: float | None,
-    onto: str | os.PathLike[str] | None,
-    unrelated: str | os.PathLike[str] | None,
-    *,
-    all_chromosomes: bool,
-) -> Verified:
-    """Checks a result of any kind. `reading` lacks those of the `given` filters that A's parts have had."""
-    if unrelated and (b is not None or listed_in(path) != "kinship"):
+    if unrelated and (prepared.b is not None or listed != "kinship"):
         raise Refused("bad-input", "--unrelated goes with a .kin0 file of the pairs within one cohort")
+
+    def own_files(*, autosomal: bool) -> tuple[Source, Source]:
+        nonlocal prepared
+        prepared, sources = preparing.read(prepared, record, autosomal=autosomal and not all_chromosomes)
+        return sources[0], sources[-1]
+
     if path.suffix == ".eigenvec":
         if part.size:
             raise Refused("bad-input", "components can only be checked as a whole; leave out --sample")
-        if b is not None:
+        if prepared.b is not None:
             raise Refused("bad-input", "components are those of one cohort; leave out B")
-        source, _ = _own_files(a, None, replace(reading, autosomes_if_known=not all_chromosomes))
-        return _verify_components(path, source, onto, reading, progress)
-    if path.name.endswith(grm_verification.ENDINGS):
-        if b is not None:
+        checked = _verify_components(path, own_files(autosomal=True)[0], onto, prepared.reading, progress)
+    elif path.name.endswith(grm_verification.ENDINGS):
+        if prepared.b is not None:
             raise Refused("bad-input", "a relationship matrix is of one cohort with itself; leave out B")
-        source, _ = _own_files(a, None, replace(reading, autosomes_if_known=not all_chromosomes))
-        return _verify_matrix(path, source, min, part, progress)
-    listed = listed_in(path)
-
-    def compare(a: Genotypes, b: Genotypes | None, reading: Reading) -> Verified:
-        if listed == "entries":
-            return _verify_list(path, *_own_files(a, b, reading), min, part, progress, verify_entries)
-        if listed == "kinship":
-            sides = _own_files(a, b, replace(reading, autosomes_if_known=not all_chromosomes))
-            return _verify_list(path, *sides, min, part, progress, verify_pairs, unrelated)
-        saved = _open(path)
-        if part.size:
-            return _verify_some(path, saved, *_own_files(a, b, reading), part, progress)
-        return _verify(path, saved, *_own_files(a, b, reading), progress)
-
-    try:
-        return compare(a, b, reading)
-    except Refused:
-        # The steps cannot decide it beforehand: a lookup records its filters only for one of its cohorts.
-        with suppress(Refused):
-            if b is not None and (apart := _filtered_apart(path, a, b, given)):
-                return compare(*apart)
-        raise
+        checked = _verify_matrix(path, own_files(autosomal=True)[0], min, part, progress)
+    elif listed == "entries":
+        checked = _verify_list(path, *own_files(autosomal=False), min, part, progress, verify_entries)
+    elif listed == "kinship":
+        checked = _verify_list(path, *own_files(autosomal=True), min, part, progress, verify_pairs, unrelated)
+    elif part.size:
+        checked = _verify_some(path, _open(path), *own_files(autosomal=False), part, progress)
+    else:
+        checked = _verify(path, _open(path), *own_files(autosomal=False), progress)
+    return replace(checked, caveats=checked.caveats + prepared.caveats, options=prepared.options)
 
 
-def _filtered_apart(
-    path: Path, a: Genotypes, b: Genotypes, reading: Reading
-) -> tuple[Source, Source, Reading] | None:
-    """Both inputs with the filters that each has had by itself, and what is left. None if neither had any."""
-    own, together = filters_apart(_recorded_steps(path))
-    if not any(own):
-        return None
-    one, other = (
-        _own_files(side, None, replace(only_filters(reading, filters), align=False, absent=word))[0]
-        for side, filters, word in zip((a, b), own, words_for(reading, [True, True]), strict=True)
-    )
-    return one, other, only_filters(reading, together)
-
-
-def _recorded_steps(path: Path) -> list[list[Step]]:
-    """How the result's provenance says that each of its two cohorts was made. Empty if it has none."""
+def _record_of(path: Path) -> preparing.Record:
+    """Returns how the result's provenance says that its cohorts were made. Empty if it has none."""
     try:
         if path.is_dir():
             notes = _open(path).attributes
@@ -264,17 +182,9 @@ def _recorded_steps(path: Path) -> list[list[Step]]:
             notes = grm_verification.notes_of(path)
         else:
             notes = json.loads(sidecar(path).read_text()) if sidecar(path).exists() else {}
-        sides = notes["provenance"]["inputs"] if notes else [{"steps": []}] * 2
-        return [[Step(**each) for each in side["steps"]] for side in sides]
-    except (ValueError, LookupError, TypeError) as error:
+        return preparing.Record.of(notes["provenance"]) if notes else preparing.Record()
+    except (ValueError, LookupError, TypeError, AttributeError) as error:
         raise Corrupt(f"the provenance of {path} is damaged ({error!r})") from None
-
-
-def _own_files(a: Genotypes, b: Genotypes | None, reading: Reading) -> tuple[Source, Source]:
-    if isinstance(a, Cohort) or isinstance(b, Cohort):
-        raise Refused("bad-input", "a table is verified against your own files, not against stored cohorts")
-    sources = read_inputs(a, b, reading)
-    return sources[0], sources[-1]
 
 
 def _verify_list(
@@ -473,8 +383,8 @@ def _compare_digests(recorded: object, source: Source, digest: str) -> None:
         raise Refused(
             "bad-input",
             f"the table was not made from {source.name}: its genotypes hash to {digest[:16]}, and the "
-            f"provenance has {str(recorded)[:16]}; give the same files, in the same order, with the same "
-            "--keep, --extract, --maf, --geno and --align",
+            f"provenance has {str(recorded)[:16]}; give the same files, in the same order, and the same "
+            "lists of samples and markers",
         )
 
 

@@ -10,7 +10,7 @@ from kinmul.coordinator.service import Caller, Reference, Served, Service
 from kinmul.data.chunks import chunk_count, chunk_rows
 from kinmul.data.tallies import HETS, MISSED, SKIPPED, WEIGHED, WEIGHT_BITS
 from kinmul.errors import Refused
-from kinmul.ledger.records.cohorts import UploadRecord
+from kinmul.ledger.records.cohorts import CohortRecord, UploadRecord
 from kinmul.ledger.records.upload_chunks import CountedChunk, Upload
 from kinmul.planning.plan import CohortFacts
 from kinmul.protocol import count_sums, models, numbers
@@ -90,9 +90,11 @@ async def derive_chunks(
     upload = await find_upload(service, user.name, upload_id)
     if upload.parent is None:
         raise Refused("bad-input", f"upload {upload.id} has no parent; name one when you begin the upload")
-    parent = (await read_cohort(service, user.name, upload.parent)).facts
-    refuse_too_many_markers(parent)
-    requests = await service.aside(_requests, upload, parent, asked)
+    cohorts = [await read_cohort(service, user.name, each) for each in asked.cohorts or [upload.parent]]
+    if asked.cohorts:
+        _require_mergeable(user.name, upload, *cohorts)
+    refuse_too_many_markers(cohorts[0].facts)
+    requests = await service.aside(_requests, upload, [each.facts for each in cohorts], asked)
     if upload.state == "staging":
         await claim_bucket_once(service)
     is_open = upload.state == "staging"
@@ -109,6 +111,17 @@ async def derive_chunks(
     )
 
 
+def _require_mergeable(user: str, upload: UploadRecord, a: CohortRecord, b: CohortRecord) -> None:
+    """The ledger erases the upload when its parent's share ends, and knows of no other share."""
+    if upload.choice or upload.parent not in (a.facts.id, b.facts.id):
+        raise Refused("bad-input", "to merge, begin an upload with one of the two as `parent`, and no `view`")
+    if a.facts.markers != b.facts.markers or a.is_temporary or b.is_temporary:
+        raise Refused("bad-input", "only cohorts of genotypes at the same markers can be merged")
+    originals = {each.borrowed_from if each.user == user else each.facts.id for each in (a, b)}
+    if originals - {None, upload.borrowed_from}:
+        raise Refused("bad-input", f"{models.TWO_BORROWED}. If only one is borrowed, make that the `parent`")
+
+
 async def _record(service: Service, upload: Upload, counted: list[CountedChunk]) -> None:
     """Chunks are stored before their digests are known, so an upload that cannot pay for them is dropped."""
     try:
@@ -119,8 +132,9 @@ async def _record(service: Service, upload: Upload, counted: list[CountedChunk])
     await service.ledger.upload_chunks.record(upload, counted)
 
 
-def _requests(upload: UploadRecord, parent: CohortFacts, asked: models.Derivation) -> list[Derive]:
-    rows, step = choosing.rows_of(asked.rows, parent), chunk_rows(upload.markers)
+def _requests(upload: UploadRecord, cohorts: list[CohortFacts], asked: models.Derivation) -> list[Derive]:
+    parent, *second = cohorts
+    rows, step = choosing.rows_of(asked.rows, *cohorts), chunk_rows(upload.markers)
     end = asked.first_chunk * step + len(rows)
     if end > upload.samples or (end < upload.samples and end % step) or len(rows) > models.MAX_BATCH * step:
         raise Refused(
@@ -130,4 +144,4 @@ def _requests(upload: UploadRecord, parent: CohortFacts, asked: models.Derivatio
             f"which have {step:,} each",
         )
     markers = choosing.markers_of(asked.columns, asked.swapped, parent, upload.markers)
-    return choosing.requests_for(upload.id, asked.first_chunk, parent, rows, markers, upload.markers)
+    return choosing.requests_for(upload.id, asked.first_chunk, parent, rows, markers, upload.markers, *second)

@@ -103,6 +103,7 @@ ROUTES = {
     "GET /v1/me": _READ,
     "POST /v1/me/token": _CHANGE,
     "POST /v1/keys": _CHANGE,
+    "GET /v1/usage": _READ,
     "GET /v1/users": _READ,
     "POST /v1/users": _CHANGE,
     "POST /v1/users/*/token": _CHANGE,

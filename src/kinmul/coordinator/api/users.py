@@ -2,9 +2,11 @@
 
 import hmac
 import logging
+from datetime import UTC, datetime, timedelta
+from typing import Annotated
 
 import msgspec
-from fastapi import APIRouter, Request
+from fastapi import APIRouter, Query, Request
 
 from kinmul.coordinator.api.gate import new_token
 from kinmul.coordinator.api.jobs import Attempt, Limit
@@ -15,6 +17,8 @@ from kinmul.ledger.idempotency import has_turn
 from kinmul.net.proof import token_hash
 from kinmul.protocol import models
 from kinmul.store import versions
+
+Days = Annotated[int, Query(ge=1, le=36_500)]
 
 router = APIRouter(prefix="/v1", tags=["users"])
 log = logging.getLogger(__name__)
@@ -44,6 +48,17 @@ async def issue_key(_: Caller, service: Served) -> models.IssuedKey:
     That change is refused if one of yours with a later key has reached the same thing first.
     """
     return models.IssuedKey(key=await service.ledger.users.issue_key())
+
+
+@router.get("/usage")
+async def list_usage(user: Caller, service: Served, days: Days = 30) -> list[models.Usage]:
+    """Lists your jobs' CPU time in so many days, today included, and your stored bytes.
+
+    An administrator gets a line for each user.
+    """
+    first = datetime.now(UTC).date() - timedelta(days - 1)
+    found = await service.ledger.usage.since(first, None if user.admin else user.name)
+    return [models.Usage(**msgspec.structs.asdict(each), since=first) for each in found]
 
 
 @router.get("/users")

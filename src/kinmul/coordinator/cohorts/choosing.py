@@ -13,8 +13,9 @@ from kinmul.protocol.tasks import Derive
 MOST_ROWS = 1 << 24  # in one request
 
 
-def rows_of(listed: str | bytes, cohort: CohortFacts) -> Numbers:
-    rows = _refuse_beyond(_read(listed, min(cohort.samples, MOST_ROWS)), cohort.samples, "samples")
+def rows_of(listed: str | bytes, *cohorts: CohortFacts) -> Numbers:
+    samples = sum(each.samples for each in cohorts)
+    rows = _refuse_beyond(_read(listed, min(samples, MOST_ROWS)), samples, "samples")
     if not len(rows) or (np.diff(rows) <= 0).any():
         raise Refused("bad-input", "list at least one sample, each once and in ascending order")
     return rows
@@ -38,11 +39,19 @@ def requests_for(
     rows: Numbers,
     markers: tuple[bytes, bytes],
     count: int,
+    second: CohortFacts | None = None,
 ) -> list[Derive]:
     """One for each chunk that these rows make at `count` markers."""
     step = chunk_rows(count)
     return [
-        Derive(cohort_id, first_chunk + at // step, parent, numbers.compress(rows[at : at + step]), *markers)
+        Derive(
+            cohort_id,
+            first_chunk + at // step,
+            parent,
+            numbers.compress(rows[at : at + step]),
+            *markers,
+            second=second,
+        )
         for at in range(0, len(rows), step)
     ]
 

@@ -116,7 +116,8 @@ class Deriver:
             def with_answers(made: Iterable[bytes]) -> Derive:
                 return msgspec.structs.replace(request, store_if=tuple(made) if store else ())
 
-            read_bytes = _read_bytes(request.parent, numbers.expand(request.rows, request.parent.samples))
+            samples = sum(each.samples for each in request.cohorts)
+            read_bytes = _read_bytes(request.parent, numbers.expand(request.rows, samples))
             agreed[request.index] = (await self._agreed("derive-chunk", with_answers, read_bytes)).decode()
 
         async with self._user_turns[user]:
@@ -162,6 +163,8 @@ class Deriver:
             return Call(method, asked, read, policy, timeout_s, DEADLINE_S, hold_s, self._refuse_if_lost)
 
         protocol = 18 if isinstance(first := request(()), Derive) or first.cohort.view else 0
+        if isinstance(first, Derive) and first.second:
+            protocol = 20
         return await self._jury.agreed(
             Question("a cohort's genotypes", call, both_at_once=method == "count", protocol=protocol)
         )

@@ -21,7 +21,6 @@ from kinmul.data.labels import (
     comparable,
     counts_first,
     is_autosome,
-    is_haploid,
     marker_differences,
     recorded_autosomes,
     refuse_control_characters,
@@ -167,9 +166,7 @@ def not_autosomal(packed: PackedLabels) -> int:
 
 def declared_species(packed: PackedLabels) -> species.Declaration | None:
     """What the cohort's files said about its species, if anything."""
-    steps = _steps(packed)
-    autosomes = recorded_autosomes(steps)
-    return species.Declaration(autosomes, is_haploid(steps)) if autosomes else None
+    return species.recorded(_steps(packed))
 
 
 def says_what_it_counts(packed: PackedLabels) -> bool:

@@ -10,7 +10,7 @@ from itertools import groupby
 
 from kinmul.data import history
 from kinmul.data.history import Appends, Batches, Stage
-from kinmul.data.labels import ABSENT, APPEND, COUNTS_FIRST, DECLARED, OF_PANEL, SPREAD, Step
+from kinmul.data.labels import ABSENT, APPEND, COUNTS_FIRST, DECLARED, MERGE, OF_PANEL, SPREAD, Step
 
 MOST_CHARACTERS = 8000  # for each cohort. Beyond that, the middle of its story is left to the provenance
 OF_ANOTHER_PROGRAM = "Another program recorded a step"
@@ -18,10 +18,12 @@ _MOST_QUOTED = 200  # characters of a value, which any program may have sent
 
 # For each step, its sentence and the option that repeats it. Its counts follow that option.
 SENTENCES: dict[str, tuple[str, str]] = {
+    MERGE: ("The two were merged, which made {size}", "cohorts merge"),
     "read": ("The genotypes of {size} were read", ""),
     "keep": ("Only the samples on a list were kept", "--keep"),
     "remove": ("The samples on a list were left out", "--remove"),
     "chr": ("Only the markers on the chromosomes {value} were kept", "--chr {value}"),
+    "not-chr": ("The markers on the chromosomes {value} were left out", "--not-chr {value}"),
     "extract": ("Only the markers on a list were kept", "--extract"),
     "exclude": ("The markers on a list were left out", "--exclude"),
     "autosomes": ("Only autosomal markers were kept", "--autosomes"),
@@ -89,7 +91,10 @@ WITHOUT_EFFECT = {
 }
 
 _OF_SAMPLES = ("keep", "remove", "mind")
-_OF_MARKERS = ("chr", "extract", "exclude", "autosomes", "drop-unusable", "geno", "hwe", "maf", "align")
+_OF_MARKERS = (
+    *("chr", "not-chr", "extract", "exclude", "autosomes", "drop-unusable"),
+    *("geno", "hwe", "maf", "align"),
+)
 _ABSENT = {
     "missing": "Any site absent from the files was to be taken as unknown",
     "ref": "On the chromosomes that the files have, any absent site was to be taken as homozygous reference",
@@ -105,6 +110,7 @@ _COUNTS = {
     "samples_often_missing": "poorly called samples left out",
     "samples_without_ref_calls": "samples had no homozygous reference call",
     "dropped_on_other_chromosomes": "markers on other chromosomes left out",
+    "dropped_on_excluded_chromosomes": "markers on those chromosomes left out",
     "dropped_not_extracted": "unlisted markers left out",
     "dropped_excluded": "listed markers left out",
     "dropped_not_autosomal": "markers off the autosomes left out",
@@ -141,15 +147,26 @@ _EARLIER_CLIENT = (
 
 def describe(steps: Sequence[Step], report: Mapping[str, object] | None = None) -> str:
     """The story of a cohort. `report` has its counts, which are all that the first versions recorded."""
+    return " ".join(_within_limit(_story(steps, report)))
+
+
+def _story(steps: Sequence[Step], report: Mapping[str, object] | None = None) -> list[str]:
     stages = history.stages(steps)
     has_grown = any(step.step == APPEND for step in steps)
     parts = ["It grew in batches, each of which was prepared by itself. Batch 1:"] * has_grown
-    if not steps or steps[0].step != "read":
+    if merged := history.parts(steps):
+        parts += [
+            "It was merged from two cohorts. The first:",
+            *_story(merged[0]),
+            "The second:",
+            *_story(merged[1]),
+        ]
+    elif not steps or steps[0].step != "read":
         counted = "" if steps else _counts({k: v for k, v in (report or {}).items() if isinstance(v, int)})
         parts.append(f"How its genotypes were read and first filtered was not recorded{_aside(counted)}.")
     for at, stage in enumerate(stages):
         parts += _of_stage(stage, follows_batches=at > 0)
-    return " ".join(_within_limit(parts))
+    return parts
 
 
 def describe_model(steps: Sequence[Step]) -> str:
@@ -160,7 +177,10 @@ def describe_model(steps: Sequence[Step]) -> str:
 
 def clients(steps: Sequence[Step]) -> list[str | None]:
     """The builds that prepared a cohort, in order. None stands for any that did not record its name."""
-    found: list[str | None] = [] if steps and steps[0].step == "read" else [None]
+    found: list[str | None] = [] if steps and steps[0].step in ("read", MERGE) else [None]
+    for part in history.parts(steps):
+        # The last steps of a part are those of the client that merged it.
+        found += clients([*part, *(step for step in steps if step.step == history.CLIENT)])
     for stage in history.stages(steps):
         own = [] if isinstance(stage, Appends) else stage.steps if isinstance(stage, Batches) else stage
         builds = [step.value for step in history.with_clients(own) if step.step == history.CLIENT]
@@ -243,7 +263,7 @@ def _sentence(step: Step, are_sums: bool) -> str:
     sentence = _OF_ONE_COMPONENT.get(step.step) if words["components"] == 1 else None
     text, option = (each.format_map(words) for each in sentence or SENTENCES[step.step])
     remaining = samples if step.step in _OF_SAMPLES else markers * (step.step in _OF_MARKERS and not are_sums)
-    counted = "" if step.step in (history.UNRECORDED, SPREAD) else _counts(counts)
+    counted = "" if step.step in (history.UNRECORDED, SPREAD, MERGE) else _counts(counts)
     return f"{text}{_aside(option, counted, remaining and f'{remaining} remained')}."
 
 

@@ -395,8 +395,8 @@ def _dropped(side: Source) -> int:
     because `left_out` has their markers.
     """
     opened = max((at for at, step in enumerate(side.steps) if step.step == "stored"), default=0)
-    earlier = [step for step in side.steps[:opened] if step.step == "chr"]
-    by_earlier_chr = sum(step.counts.get("dropped_on_other_chromosomes", 0) for step in earlier)
+    earlier = [step for step in side.steps[:opened] if step.step in ("chr", "not-chr")]
+    by_earlier_chr = sum(sum(step.counts.values()) for step in earlier)
     dropped = sum(count for what, count in side.report.items() if what.startswith("dropped"))
     return dropped - by_earlier_chr - side.report.get("dropped_not_autosomal", 0)
 

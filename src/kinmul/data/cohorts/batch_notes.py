@@ -10,10 +10,10 @@ from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.source import Source
 from kinmul.data.cohorts.view import View
 from kinmul.data.history import UNRECORDED
-from kinmul.data.labels import APPEND, Step
+from kinmul.data.labels import APPEND, MERGE, Step
 
 _DROP_SAMPLES = {"keep": "samples_not_kept", "remove": "samples_removed", "mind": "samples_often_missing"}
-_WHY_DROPPED = {
+WHY_DROPPED = {
     "dropped_unshared": "that the cohort lacks",
     "dropped_other_alleles": "with other alleles",
     "dropped_ambiguous": "whose strand or alleles are ambiguous",
@@ -31,7 +31,7 @@ def of_alignment(batch: Source) -> str | None:
             f"({lacking / batch.markers:.1%}), which could not be matched in {batch.name}. --mind counts "
             "those calls, so use --geno first if you filter the cohort by both."
         )
-    if dropped := {why: aligned[what] for what, why in _WHY_DROPPED.items() if aligned.get(what)}:
+    if dropped := {why: aligned[what] for what, why in WHY_DROPPED.items() if aligned.get(what)}:
         reasons = ", ".join(f"{count:,} {why}" for why, count in dropped.items())
         sentences.append(
             f"Of the markers of {batch.name}, {sum(dropped.values()):,} were left out: {reasons}."
@@ -79,7 +79,7 @@ def _parts(history: Sequence[Step]) -> list[tuple[str, range]]:
     for step in history:
         if step.step == APPEND:
             ends.append((f"that were appended from {step.value or 'an array'}", step.samples))
-        elif step.step in ("read", UNRECORDED) or _drops_samples(step):
+        elif step.step in ("read", MERGE, UNRECORDED) or _drops_samples(step):
             ends = [("that were there before the appends", step.samples)]
     spans = pairwise([0, *(end for _, end in ends)])
     return [(name, range(*span)) for (name, _), span in zip(ends, spans, strict=True)] if ends[1:] else []

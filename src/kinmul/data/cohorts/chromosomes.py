@@ -1,4 +1,4 @@
-"""Chooses chromosomes for --chr, and tells which markers lie on X, Y and MT."""
+"""Chooses chromosomes for --chr and --not-chr, and tells which markers lie on X, Y and MT."""
 
 import re
 from collections.abc import Iterable
@@ -31,16 +31,17 @@ _EXAMPLE = "write it like 1-22,X"
 
 
 class Choice:
-    """The chromosomes that --chr lists. Case and a `chr` prefix do not matter, and in people 23 is X."""
+    """The chromosomes that an option lists. Case and a `chr` prefix do not matter, and in people 23 is X."""
 
-    def __init__(self, listed: object, autosomes: int | None) -> None:
+    def __init__(self, option: str, listed: object, autosomes: int | None) -> None:
+        self._option = option
         given = listed if isinstance(listed, Iterable) and not isinstance(listed, str | bytes) else [listed]
         parts = list(given)
         if any(isinstance(part, bool) or not isinstance(part, str | Integral) for part in parts):
-            raise Refused("bad-input", f"--chr takes chromosomes, and not {listed!r:.60}; {_EXAMPLE}")
+            raise self._refusal(f"takes chromosomes, and not {listed!r:.60}")
         self._autosomes, self._words = autosomes, re.findall(r"[^,\s]+", " ".join(map(str, parts)))
         if not self._words:
-            raise Refused("bad-input", f"--chr lists no chromosome; {_EXAMPLE}")
+            raise self._refusal("lists no chromosome")
         self._names = {name for word in self._words for name in self._expand(word)}
         self._normalised = {normalised(name, autosomes) for name in self._names}
         self.took_for_human = False  # whether a number was taken for X, Y or MT
@@ -59,7 +60,10 @@ class Choice:
         """A cohort may well lack X or 22. Any other name that it lacks is more likely a slip."""
         for word in sorted(self._names.difference(present, _LETTERED, ("PAR1", "PAR2"))):
             if not word.isdecimal():
-                raise Refused("bad-input", f"--chr lists {word!r}, which {name} does not have; {_EXAMPLE}")
+                raise self._refusal(f"lists {word!r}, which {name} does not have")
+
+    def _refusal(self, why: str) -> Refused:
+        return Refused("bad-input", f"--{self._option} {why}; {_EXAMPLE}")
 
     def _expand(self, word: str) -> list[str]:
         ends = [bare_name(end) for end in word.split("-")]
@@ -68,7 +72,7 @@ class Choice:
         last = self._autosomes or HUMAN_AUTOSOMES
         low, high = (int(end) if end.isdecimal() else last + 1 + _LETTERED.index(end) for end in ends)
         if low > high:
-            raise Refused("bad-input", f"--chr has the range {word}, which runs backwards; {_EXAMPLE}")
+            raise self._refusal(f"has the range {word}, which runs backwards")
         lettered = {} if ends[1].isdecimal() else dict(enumerate(_LETTERED, last + 1))
         return [lettered.get(number, str(number)) for number in range(low, high + 1)]
 

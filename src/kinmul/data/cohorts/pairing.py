@@ -16,7 +16,6 @@ from kinmul.data.cohorts.opposite_alleles import (
 from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.source import Source
 from kinmul.data.formats.arrays import CENTRED
-from kinmul.data.history import OF_BATCH
 from kinmul.data.labels import counts_first, normalised
 from kinmul.errors import Refused
 
@@ -39,7 +38,7 @@ def pair(a: Source, b: Source, reading: Reading, *, a_is_fixed: bool = False) ->
 
 def _refuse_unclear_coding(side: Source, other: Source) -> None:
     """Alone, an array of 0 and 1 is read as copies. But the other cohort may show that its user centres."""
-    if side.may_be_centred and any(step.step in (CENTRED, OF_BATCH + CENTRED) for step in other.steps):
+    if side.may_be_centred and any(step.step.endswith(CENTRED) for step in other.steps):
         raise Refused(
             "bad-input",
             f"{side.name} has only 0 and 1, and {other.name} was given as -1, 0 and 1. If both are coded "

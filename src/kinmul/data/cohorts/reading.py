@@ -11,7 +11,7 @@ import textwrap
 from collections.abc import Callable, Collection
 from dataclasses import dataclass, field, fields, replace
 from functools import wraps
-from numbers import Real
+from numbers import Integral, Real
 from typing import Literal, ParamSpec, TypedDict, TypeVar, get_args
 
 from kinmul.data.formats.arrays import MinusOne
@@ -24,6 +24,8 @@ Missing = Literal["refuse", "pairwise"]
 
 ABSENT_WORDS = ("missing", "ref", "merged")
 LISTS = ("keep", "remove", "extract", "exclude")
+CHOICES = ("chr", "not_chr")  # of chromosomes
+MOST_AUTOSOMES = 9999
 BY_CALLS = {"mind": 1, "geno": 1, "hwe": 1, "maf": 0.5}  # in plink2's order, each with its largest value
 
 P = ParamSpec("P")
@@ -83,6 +85,11 @@ class Reading:
     )
     exclude: Names | NameList | None = _option(None, "The markers to leave out, listed in the same way.")
     chr: Chromosomes | None = _option(None, "The chromosomes to use, such as 1-22,X.")
+    not_chr: Chromosomes | None = _option(None, "The chromosomes to leave out, listed in the same way.")
+    # Use it for any species but people, unless its files have a ##chrSet line.
+    chr_set: int | None = _option(
+        None, "The species' number of autosomes, such as 29 for cattle. A negative number means haploid."
+    )
     mind: float | None = _option(None, "Leave out samples that lack more than this share of their calls.")
     geno: float | None = _option(
         None, "Leave out markers at which more than this share of the samples used have no call."
@@ -136,6 +143,12 @@ class Reading:
             )
         if self.minus_one not in (None, *get_args(MinusOne)):
             raise Refused("bad-input", f"minus_one is 'missing' or 'genotype', not {self.minus_one!r}")
+        if self.chr_set is not None and not (
+            isinstance(self.chr_set, Integral) and 0 < abs(self.chr_set) <= MOST_AUTOSOMES
+        ):
+            raise Refused(
+                "bad-input", f"--chr-set is a number of autosomes, such as 29, and not {self.chr_set!r}"
+            )
         for option, most in BY_CALLS.items():
             value = getattr(self, option)
             if value is not None and not (isinstance(value, Real) and 0 <= float(value) <= most):
@@ -148,7 +161,7 @@ class Reading:
     @property
     def filters(self) -> bool:
         """Whether any option could change a stored cohort."""
-        choices = (getattr(self, option) for option in (*LISTS, *BY_CALLS, "chr", "absent"))
+        choices = (getattr(self, option) for option in (*LISTS, *BY_CALLS, *CHOICES, "chr_set", "absent"))
         return self.align or self.autosomes or self.autosomes_if_known or any(c is not None for c in choices)
 
     @property
@@ -189,6 +202,8 @@ class Filters(TypedDict, total=False):
     extract: Names | None
     exclude: Names | None
     chr: Chromosomes | None
+    not_chr: Chromosomes | None
+    chr_set: int | None
     mind: float | None
     geno: float | None
     hwe: float | None

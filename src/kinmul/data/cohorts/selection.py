@@ -21,7 +21,7 @@ from kinmul.data.cohorts.name_lists import find_samples, listed_in, marker_names
 from kinmul.data.cohorts.reading import LISTS, Reading
 from kinmul.data.cohorts.view import Numbers
 from kinmul.data.formats import bed_bands
-from kinmul.data.labels import Marker, SourceLabels, Step, bare_name, is_autosome
+from kinmul.data.labels import HOW_TO_MERGE, Marker, SourceLabels, Step, bare_name, is_autosome
 from kinmul.data.panel import NO_MARKERS, Flaw, Panel, Slab, bad_file, unusable
 from kinmul.data.rows.transposed import Transposed
 from kinmul.data.text import split
@@ -38,6 +38,7 @@ _STEPS = {  # the options, each with what it counts
     "keep": ["samples_not_kept", "samples_not_found"],
     "remove": ["samples_removed", "samples_to_remove_not_found"],
     "chr": ["dropped_on_other_chromosomes"],
+    "not-chr": ["dropped_on_excluded_chromosomes"],
     "extract": ["dropped_not_extracted"],
     "exclude": ["dropped_excluded"],
     "autosomes": ["dropped_not_autosomal"],
@@ -61,7 +62,7 @@ class Chosen(NamedTuple):
 
 def read_panels(paths: Sequence[Path], name: str, reading: Reading) -> Chosen:
     """Reads the chosen samples and markers of one cohort's files."""
-    declared = species.declared_by_all(paths)
+    declared = species.agreed(name, species.declared_by_all(paths), reading.chr_set)
     selection = Selection(reading, declared.autosomes if declared else None)
     first = open_panel(paths[0], reading)
     survey = Survey(len(first.samples), paths[0].name)
@@ -122,14 +123,18 @@ class Selection:
         self._census = species.Census()  # of all those markers
         self.declared_autosomes = declared_autosomes
         self._others: dict[str, str] = {}  # why to leave chromosomes out, of those of the markers at hand
-        self._extracted_elsewhere = 0  # markers that --extract lists and --chr leaves out
+        self._extracted_elsewhere = 0  # markers that --extract lists, on chromosomes that are left out
         self._of_multi_allelic: set[duplicates.Variant] = set()  # noted only if the word is ref or merged
         self._means_zeros = any(word in MEAN_ZEROS for word in reading.absent_words[:1])
         self._dropped_as_haploid = False  # a dosage on 23, 24 or 26
         self._reading, self._autosomes = reading, reading.autosomes or reading.autosomes_if_known
         self._lists = {option: listed_in(getattr(reading, option)) for option in LISTS}
         self._extract, self._exclude = (marker_names(self._lists[each]) for each in ("extract", "exclude"))
-        self._choice = None if reading.chr is None else Choice(reading.chr, declared_autosomes)
+        self._choices = {
+            option: Choice(option, listed, declared_autosomes)
+            for option, listed in (("chr", reading.chr), ("not-chr", reading.not_chr))
+            if listed is not None
+        }
 
     def choose_samples(self, labels: SourceLabels, path: Path | str) -> Sequence[int]:
         if not (samples := labels.samples):
@@ -160,7 +165,11 @@ class Selection:
             families = families or panel.families
             with closing(panel.unread if unread and panel.unread else panel.slabs) as slabs:
                 if panel.samples != first.samples or panel.families not in (None, families):
-                    raise bad_file(path, "does not list the samples of the files before it in the same order")
+                    raise bad_file(
+                        path,
+                        "does not list the samples of the files before it in the same order. If they are "
+                        f"two cohorts, {HOW_TO_MERGE}",
+                    )
                 if panel.sids not in (None, sids := sids or panel.sids):
                     raise bad_file(path, "does not list the SIDs of the files before it in the same order")
                 start, seen = len(self.markers), self.seen
@@ -174,9 +183,9 @@ class Selection:
     def refuse_unknown(self, name: str) -> None:
         """Refuses chromosomes that the cohort lacks, or were chosen as in people, who these may not be."""
         as_human = self._autosomes or self._dropped_as_haploid
-        if self._choice:
-            self._choice.refuse_unknown(self._census.counts, name)
-            as_human |= self._choice.took_for_human
+        for choice in self._choices.values():
+            choice.refuse_unknown(self._census.counts, name)
+            as_human |= choice.took_for_human
         if as_human and not self.declared_autosomes:
             self._census.require_human(name)
 
@@ -230,7 +239,7 @@ class Selection:
     def steps(self, samples: int, markers: int) -> Iterator[Step]:
         """What each option left of a source of this size, in the order in which `_reason` applies them."""
         asked = {option: listed.file for option, listed in self._lists.items() if listed}
-        asked |= {"chr": str(self._choice)} if self._choice else {}
+        asked |= {option: str(choice) for option, choice in self._choices.items()}
         asked |= {"autosomes": None} if self._reading.autosomes else {}
         for option, reasons in _STEPS.items():
             counts = {reason: self.left_out[reason] for reason in reasons if self.left_out[reason]}
@@ -250,7 +259,7 @@ class Selection:
         for row, flaw in flaws.items():
             if self._means_zeros and flaw == "multi_allelic":
                 self._of_multi_allelic |= duplicates.variants_of(markers[row])
-        if self._autosomes or self._choice:
+        if self._autosomes or self._choices:
             chromosomes = set(map(itemgetter(1), markers))
             self._others = {each: reason for each in chromosomes if (reason := self._against(each))}
         if not (flaws or self._others or self._exclude) and self._extract is None:
@@ -266,8 +275,10 @@ class Selection:
         return rows
 
     def _against(self, chromosome: str) -> str | None:
-        if self._choice and chromosome not in self._choice:
+        if "chr" in self._choices and chromosome not in self._choices["chr"]:
             return "on_other_chromosomes"
+        if chromosome in self._choices.get("not-chr", ()):
+            return "on_excluded_chromosomes"
         return (
             "not_autosomal"
             if self._autosomes and not is_autosome(chromosome, self.declared_autosomes)
@@ -282,7 +293,8 @@ class Selection:
         """Why the marker is left out, if it is."""
         if flaw == "negative_position":
             return flaw
-        if (against := self._others.get(marker.chromosome)) == "on_other_chromosomes":
+        against = self._others.get(marker.chromosome)
+        if against in ("on_other_chromosomes", "on_excluded_chromosomes"):
             self._extracted_elsewhere += marker.name in (self._extract or ())
             return against
         if self._extract is not None and not self._is_extracted(marker, self._extract, path):

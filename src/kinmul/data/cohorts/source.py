@@ -172,5 +172,19 @@ def refuse_missing(name: str, count: int, first: str) -> Refused:
     )
 
 
+def changes(source: Source) -> Iterator[str]:
+    """Yields a line on the samples, and one on the markers, that this command has left out or corrected."""
+    opened = max((at for at, step in enumerate(source.steps) if step.step == "stored"), default=0)
+    counts = replace(source, report={}).noting(source.steps[opened:]).report
+    for things, size in ("samples", source.samples), ("markers", source.markers):
+        own = {
+            what.removeprefix("samples_"): count
+            for what, count in counts.items()
+            if what.startswith("samples_") == (things == "samples")
+        }
+        if own:
+            yield f"{source.name} has {size:,} {things} left ({describe(own)})."
+
+
 def describe(report: dict[str, int]) -> str:
     return ", ".join(f"{what.replace('_', ' ')} {count:,}" for what, count in report.items())

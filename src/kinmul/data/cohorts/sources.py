@@ -146,6 +146,7 @@ def _select(source: Source, reading: Reading) -> Source:
         ("--extract", reading.extract is not None, markers, "marker names"),
         ("--exclude", reading.exclude is not None, markers, "marker names"),
         ("--chr", reading.chr is not None, markers and markers[0].chromosome, "chromosomes"),
+        ("--not-chr", reading.not_chr is not None, markers and markers[0].chromosome, "chromosomes"),
         ("--autosomes", reading.autosomes, markers and markers[0].chromosome, "chromosomes"),
     ):
         if asked and not possible:
@@ -155,6 +156,10 @@ def _select(source: Source, reading: Reading) -> Source:
     if not reading.filters:
         return source
     refuse_unstored_sids(source, reading := read_lists(reading))
+    recorded = species.recorded(source.steps)
+    declared = species.agreed(source.name, recorded, reading.chr_set)
+    if declared and not recorded:
+        source = source.noting(declared.steps(source.samples, source.markers))
     labels = source.labels.with_history(source.steps)
     selection = Selection(reading, recorded_autosomes(source.steps))
     rows = selection.choose_samples(labels, source.name) if samples else None

@@ -210,7 +210,8 @@ _COMPLETED = """state = 'ready', name = %(name)s, shared = %(shared)s, facts = %
     view_of = nullif(%(view_of)s, parent), choice = %(choice)s || substring(choice FROM ' .*'),
     first_chunk = %(first_chunk)s, source = coalesce(
         (SELECT left(coalesce(p.name, p.source), 200) || ' (filtered)'
-         FROM cohorts p WHERE p.id = cohorts.parent AND NOT cohorts.is_temporary),
+         FROM cohorts p
+         WHERE p.id = cohorts.parent AND NOT cohorts.is_temporary AND cohorts.samples <= p.samples),
         %(source)s),
     label_digests = %(digests)s, sample_labels = %(samples)s, marker_labels = %(markers)s,
     size_bytes = size_bytes + %(size)s, touched_at = clock_timestamp()"""

@@ -93,16 +93,20 @@ class Derivations:
         """Makes a chunk, and stores it only if another machine has given the same answer."""
         parent, effort = request.parent, Effort(time.time())
         async with self._turns:
-            prepare = partial(_markers, parent.digest, parent.markers, request.columns, request.swapped)
+            digests = "".join(each.digest for each in request.cohorts)
+            prepare = partial(_markers, digests, parent.markers, request.columns, request.swapped)
             taker, count, markers = await self._threads.run(effort, prepare)
+            chosen = numbers.expand(request.rows, sum(each.samples for each in request.cohorts))
+            of_each = chosen[chosen < parent.samples], chosen[chosen >= parent.samples] - parent.samples
             parts = [
                 await self._threads.run(effort, partial(taker, rows))
-                async for rows in self._rows(parent, request.rows, effort)
+                for cohort, own in zip(request.cohorts, of_each, strict=False)
+                if len(own)
+                async for rows in self._rows(cohort, numbers.compress(own), effort)
             ]
 
             def describe() -> tuple[bytes, str, bytes]:
                 digest = chunks.digest(packed := b"".join(part.data for part in parts))
-                chosen = numbers.expand(request.rows, parent.samples)
                 words = [digest, receipts.receipt(markers, request.index, chosen, digest)]
                 words += map(str, chunk_counts.count(packed, count, digest) if counted else ())
                 return packed, digest, " ".join(words).encode()
