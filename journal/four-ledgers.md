@@ -21,4 +21,16 @@ Nodes read their list of ledgers when they start, so for a while some list three
 
 Our first guess was that the fourth need only wait for a primary that lists it. But the two others may still list three, and elect one of themselves afterwards. Our second was to wait for all three. Then a replaced fourth disk could not be filled while another node is dead. So it waits for two, the primary among them, and a node with the shorter list is never elected with the vote of one that has the longer.
 
+`tests/integrity/test_four_ledgers.py` plays the real rules, with one change, one bad disk at a time and up to three elections. The operator may give any node the longer list at any restart.
+
+| rules | states | loses a commit |
+| --- | --- | --- |
+| all three | 751,506 | no |
+| the empty fourth node votes | | yes, after 5,651 |
+| it copies from any primary | | yes, after 25,980 |
+| it waits only for the primary | | yes, after 650,798 |
+| a node with the shorter list may be elected | | yes, after 623,096 |
+
+The first model did not end in eight minutes. Restarting a node in the same step in which it goes down made it small enough.
+
 The price: the last of four nodes has no vote on a brand-new disk. That matters only beside a second fault.

@@ -1,5 +1,7 @@
 # When an emptied or old store node may join
 
+Partly replaced: [a store of any size now goes on without one node](a-store-without-one-node.md).
+
 **Problem.** Ceph's monitors decide by majority, and its OSDs trust a peer that was there at the time. Neither allows for a node that has
 forgotten. In trials with stock Ceph, one node was stale, one down and one emptied. The emptied node was formatted at once, made a majority with the
 stale one, and all 30 new objects were lost, in 4 of 4 runs. With the rule "format only once the others serve without it" none were, in 6 runs.

@@ -19,6 +19,7 @@ from typing import Any
 import httpx
 import numpy as np
 import psutil
+from msgspec.structs import replace
 
 import kinmul
 from kinmul.config import Config, Role, load
@@ -396,6 +397,14 @@ def _run_small_job(client: kinmul.Client) -> None:
     cohort.delete()
 
 
+def _ask_for_stores(cluster: Cluster, stores: int) -> None:
+    """`up` has no option for that. It counts the nodes in a file that it finds, and places any new names."""
+    counts = {"etcd": 3, "ledger": 3, "store": stores, "head": 2, "coordinator": 2}
+    config = local_configuration(counts)
+    former = tuple(replace(node, name=f"former-{node.name}") for node in config.nodes)
+    configure.save_with_pool(replace(config, nodes=former), cluster.dir / "cluster.toml")
+
+
 @contextlib.contextmanager
 def running(
     workers: int = 4,
@@ -403,6 +412,7 @@ def running(
     worker_nodes: int | None = None,
     coordinators: int | None = None,
     replicated: bool = False,
+    stores: int | None = None,
     tls: bool = False,
     settings: Mapping[str, object] | None = None,
     options: Sequence[str] = (),
@@ -420,6 +430,8 @@ def running(
     for key, value in (settings or {}).items():
         options += ["--set", f"{key}={json.dumps(value)}"]
     cluster = Cluster(Path(tempfile.mkdtemp(prefix="kinmul-test-")))
+    if replicated and stores:
+        _ask_for_stores(cluster, stores)
     try:
         with logs.watched(cluster.dir), health.checked(cluster):
             try:

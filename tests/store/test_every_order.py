@@ -16,7 +16,6 @@ import pytest
 from kinmul.bundled.ceph import pairs, placement, rules, seals
 from kinmul.bundled.ceph.reports import Group, Heard, Report
 from kinmul.config import Node
-from tests.open_bugs.marker import BugShows, open_bug
 
 NODES = [Node(name=f"store-{n}", role="store", host=f"10.0.0.{n}", port=7300) for n in range(3)]
 ALL = range(3)
@@ -154,7 +153,7 @@ class World:
         if own.phase == LOOKING:
             if self.has_ledger and pairs.waits(node, self._report(n), peers, others):
                 return
-            if self.has_ledger and pairs.third_is_missing(others):
+            if self.has_ledger and pairs.third_is_missing(node, others):
                 [third] = set(ALL) - set(self.up())
                 version = pairs.absence_of(NODES[third], {node: self._report(n), **others})
                 for m in self.up():
@@ -176,7 +175,7 @@ class World:
                 self._change(n, phase=JOINED)
 
     def _start(self, n):
-        start = seals.Start(NODES[n], self.machines[n].seal)
+        start = seals.Start(NODES[n], [each for each in NODES if each != NODES[n]], self.machines[n].seal)
         start.id = self.machines[n].start
         start.waits({NODES[m]: Report(heard=_by_name(self.machines[m].heard)) for m in self.up() if m != n})
         return start
@@ -194,7 +193,9 @@ class World:
             monitor_version=0 if votes else own.version,
             monitor_started=n in joined,
             has_last_mark=own.version == self.confirmed,
-            has_newest_disk=n in joined or bool(own.seal and self._start(n).is_vouched_for),
+            monitor_epoch=own.version,
+            disk_epoch=own.version,
+            had_caught_up=True,  # here that takes no time; test_every_cut.py has the steps
             quorum=len(joined) * votes,
             osd_epoch=votes,
             groups=_groups(joined) * votes,
@@ -243,13 +244,7 @@ def test_no_confirmed_write_is_forgotten_and_current_disks_serve(has_ledger, eve
         (False, seals.Start, "is_vouched_for", property(lambda start: bool(start._found))),  # as before N901
         (False, rules, "monitor_waits_in_doubt", lambda *_: ""),
         (True, rules, "wait_when_empty", lambda *_: ""),
-        (True, pairs, "are_current", lambda _, others: bool(others)),
-        (
-            True,
-            pairs,
-            "are_current",
-            lambda own, others: bool(others) and (own.has_last_mark or own.has_newest_disk),
-        ),
+        (True, pairs, "are_current", lambda _, reports: len(reports) > 1),
     ],
 )
 def test_the_model_finds_what_a_careless_rule_forgets(monkeypatch, has_ledger, where, rule, careless):
@@ -258,14 +253,14 @@ def test_the_model_finds_what_a_careless_rule_forgets(monkeypatch, has_ledger, w
         list(every_world(has_ledger))
 
 
-@pytest.mark.parametrize("keeper", [1, pytest.param(2, marks=open_bug("N1664"))])
+@pytest.mark.parametrize("keeper", [1, 2])
 def test_the_first_two_that_were_stopped_in_turn_go_on_without_the_last(keeper):
+    """N1664."""
     world = next(every_world(has_ledger=True))
     for event, *arguments in ("stop", 0, keeper), ("stop", 1, 2), ("stop", 2, 1), ("start", 0), ("start", 1):
         getattr(world, event)(*arguments)
         world.settle(ALL)
-    if world.joined() != (0, 1):
-        raise BugShows
+    assert world.joined() == (0, 1)
 
 
 if __name__ == "__main__":

@@ -1,6 +1,7 @@
 """N911: two store nodes go on without the third if the ledger shows that their disks are current."""
 
 import asyncio
+import contextlib
 from functools import partial
 
 import pytest
@@ -17,9 +18,9 @@ from tests.store.test_catching_up import copy_disk, put_old_disk_back
 A, B, C = "store-0", "store-1", "store-2"
 
 
-@pytest.fixture
-async def stores(tmp_path):
-    stores = Stores.of(tmp_path, 3, ledger=True)
+@contextlib.asynccontextmanager
+async def with_a_ledger(root, count):
+    stores = Stores.of(root, count, ledger=True)
     apart = (
         replace(each, host="127.0.0.2") if each.role == "ledger" else each for each in stores.config.nodes
     )
@@ -27,6 +28,12 @@ async def stores(tmp_path):
     with stores:
         await (ledger := Ledger(stores.config)).migrate()
         ledger.close()
+        yield stores
+
+
+@pytest.fixture
+async def stores(tmp_path):
+    async with with_a_ledger(tmp_path, 3) as stores:
         yield stores
 
 
@@ -47,7 +54,7 @@ def await_going_on_without(stores, name):
 
 @pytest.mark.parametrize(("ending", "back"), [("kill", [A, B]), ("stop", [A, B]), ("kill", [B])])
 async def test_two_serve_again_and_the_third_catches_up_when_it_returns(stores, ending, back):
-    """The ledger ends first. Or the last two may make a mark in between, which the first lacks (N1664)."""
+    """The ledger ends first, so both have its last mark."""
     objects = await confirmed(stores, "before")
     for name in "ledger-0", *back, C:
         getattr(stores, ending)(name)
@@ -61,6 +68,20 @@ async def test_two_serve_again_and_the_third_catches_up_when_it_returns(stores, 
     stores.kill(C)  # its monitor now knows more than the two did when they went on
     stores.start(C)
     stores.kill(A)
+    assert await unreadable(Store(stores.config), objects) == []
+
+
+async def test_so_do_two_of_which_one_had_left_before_the_last_change(stores):
+    """N1664."""
+    objects = await confirmed(stores, "before")
+    stores.stop(A)
+    objects |= await confirmed(stores, "without the first")
+    for name in "ledger-0", B, C:
+        stores.stop(name)
+    stores.start("ledger-0")
+    for name in A, B:
+        stores.spawn(name)
+    objects |= await confirmed(stores, "without the third")
     assert await unreadable(Store(stores.config), objects) == []
 
 

@@ -13,6 +13,7 @@ from pathlib import Path
 import msgspec
 
 from kinmul import disks
+from kinmul.bundled.ceph.maps import OsdMap
 from kinmul.bundled.ceph.programs import Ceph, CommandFailed, has_monitor
 from kinmul.bundled.ceph.seals import Seal
 from kinmul.config import MIB, Config, Node
@@ -29,6 +30,7 @@ INDEX_SHARE = 0.04  # of the objects' file, as Ceph advises
 RESERVE_BYTES = 256 * MIB  # on the filesystem, for the monitor and the logs
 OFFLINE_S = 600
 _TOOL = ("ceph-bluestore-tool", "--path=data/osd", "--no-mon-config")
+_OBJECTS_TOOL = "ceph-objectstore-tool --data-path=data/osd --no-mon-config"
 _PUNCH_HOLE = 0x3  # FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE
 _fallocate = ctypes.CDLL(None, use_errno=True).fallocate
 _fallocate.argtypes = [ctypes.c_int, ctypes.c_int, ctypes.c_int64, ctypes.c_int64]
@@ -53,6 +55,7 @@ class Disk:
         self._index = Path("data/osd/block.db")
         self._joined, self._room, self._erased = Path("data/count"), Path("data/room"), Path("erased")
         self._seal, self._admitted = Path("data/seal"), Path("data/admitted")
+        self._peered = Path("data/peered")
         self.osd.parent.mkdir(exist_ok=True)
         disks.sync(directory, directory.parent)
 
@@ -94,17 +97,43 @@ class Disk:
 
     def monitor_version(self, ceph: Ceph) -> int:
         """The number of the last decision that its monitor accepted. That must not be running."""
-        listing = ["ceph-kvstore-tool", "rocksdb", f"{self.monitor}/store.db", "list", "paxos"]
+        return self._last_in_monitor(ceph, "paxos")
+
+    def monitor_epoch(self, ceph: Ceph) -> int:
+        """The epoch of the last map of the OSDs that its monitor has. That must not be running."""
+        return self._last_in_monitor(ceph, "osdmap")
+
+    def _last_in_monitor(self, ceph: Ceph, table: str) -> int:
+        listing = ["ceph-kvstore-tool", "rocksdb", f"{self.monitor}/store.db", "list", table]
         try:
             keys = ceph.output_of(listing, OFFLINE_S)
         except CommandFailed as error:
             log.warning("the monitor's database counts as the oldest, since %s", error)
             return 0
-        return max(map(int, re.findall(rb"^paxos\t(\d+)$", keys, re.MULTILINE)), default=0)
+        return max(map(int, re.findall(rb"^\w+\t(\d+)$", keys, re.MULTILINE)), default=0)
+
+    def osd_map(self, ceph: Ceph) -> OsdMap:
+        """The last map that its OSD has. That must not be running."""
+        script = f"{_OBJECTS_TOOL} --op=get-osdmap --file=run/map >&2 && osdmaptool run/map --dump json"
+        try:
+            return msgspec.json.decode(ceph.output_of(["sh", "-c", script], OFFLINE_S), type=OsdMap)
+        except (CommandFailed, msgspec.DecodeError) as error:
+            log.warning("found no map on the disk: %s", error)
+            return OsdMap()
+
+    @property
+    def peered_at(self) -> int:
+        """The last epoch in which this node saw every placement group active, with its own OSD up."""
+        return _number_in(self._peered)
+
+    def record_peering(self, epoch: int) -> None:
+        if epoch != self.peered_at:
+            with contextlib.suppress(OSError):  # a full disk must not take the node down
+                write_private(self._peered, str(epoch))
 
     def marks(self, ceph: Ceph) -> set[str]:
         """The keys of those that its OSD holds. That must not be running."""
-        listing = "ceph-objectstore-tool --data-path=data/osd --no-mon-config --op=list"
+        listing = f"{_OBJECTS_TOOL} --op=list"
         try:
             found = ceph.output_of(["sh", "-c", f"{listing} | grep -Eo '{MARKS}[^\"]+'"], math.inf)
         except CommandFailed as error:

@@ -16,9 +16,10 @@ import httpx
 import msgspec
 from msgspec.structs import replace
 
-from kinmul.bundled.ceph import bucket, hanging, pairs, reports, rules, seals
+from kinmul.bundled.ceph import bucket, hanging, maps, pairs, reports, rules, seals
 from kinmul.bundled.ceph.board import Board
 from kinmul.bundled.ceph.disk import Disk
+from kinmul.bundled.ceph.evidence import Evidence
 from kinmul.bundled.ceph.programs import COPIES, FEWEST_COPIES, RUN, Ceph, CommandFailed, has_monitor, number
 from kinmul.bundled.ceph.reports import Report
 from kinmul.config import Config, Node
@@ -83,11 +84,12 @@ class Supervisor:
         self._disk, self._ceph = Disk(config, node, directory), Ceph(config, node, children, self._examine)
         self._damaged = False
         self._empty, seal = self._disk.is_empty, self._disk.break_seal()
-        self._start, self._keeper = seals.Start(node, seal), seals.Keeper(Path("starts"))
+        self._start, self._keeper = seals.Start(node, self._peers, seal), seals.Keeper(Path("starts"))
         self._in_doubt, self._version, self._caught_up = False, 0, False
-        self._absences, self._marks = pairs.Absences(Path("data/absent")), set[str]()
+        self._absences = pairs.Absences(Path("data/absent"))
+        self._evidence = Evidence(config, node, self._peers, self._disk, self._ceph)
+        self._is_one_of_three, self._has_paired = len(self._peers) < COPIES, False
         self._admitted = self._disk.admitted
-        self._has_last_mark = Poll(self._ask_the_ledger, PROBE_S)
         if not (self._empty or seal):
             self._doubt_the_disk()
         self._waiting_for = "a first look at the other nodes"
@@ -102,7 +104,7 @@ class Supervisor:
         self._board = Board(node, self._peers, own, self._report)
         self._watch = hanging.Watch(self._ceph.signal_daemons, self._board.reports)
         self._board.start()
-        if has_monitor(node):
+        if seals.is_keeper(node, self._peers):
             Poll(lambda: self._keeper.note(self._board.reports()), LOOK_S)
         Poll(self._probe_the_disk, PROBE_S)
         self._marker = pairs.Marker(config)
@@ -162,52 +164,58 @@ class Supervisor:
     def seal(self) -> None:
         """Lets the node start next time without waiting for all the others. Its daemons must have ended."""
         if self._caught_up:
-            self._disk.seal(self._start.seal(self._board.hubs_by_last_word()))
+            self._disk.seal(self._start.seal(self._board.hubs_by_last_word()[0]))
 
     def _await_a_voucher(self) -> None:
         """Returns once the monitor may start from this disk."""
         while True:
             with contextlib.suppress(_ThirdLeft):
-                if pairs.have_a_witness(self._config):
+                if pairs.have_a_witness(self._config) and has_monitor(self._node):
                     self._await_all_or_the_ledger()
                 if not (self._in_doubt or self._caught_up):
                     self._test_the_seal()
-                if self._in_doubt and has_monitor(self._node):
+                if self._in_doubt and has_monitor(self._node) and not self._has_paired:
                     rule = partial(rules.monitor_waits_in_doubt, self._version, self._node, self._peers)
                     self._wait_for_the_others(rule)
                 return
 
     def _await_all_or_the_ledger(self) -> None:
         self._version = self._version or self._disk.monitor_version(self._ceph)
-        search_at = time.monotonic() + pairs.PATIENCE_S
 
         def waits(others: rules.Reports) -> str:
-            nonlocal search_at
             self._start.waits(others)  # which notes who vouches for the seal
-            if others and pairs.third_is_missing(others) and time.monotonic() > search_at:
-                self._marks, search_at = self._disk.marks(self._ceph), math.inf
+            if self._must_pair(others):
+                self._evidence.search_if_due(others)
             return pairs.waits(self._node, self._report(), self._peers, others)
 
         others = self._wait_until_content(waits)
         if absence := pairs.absence_of(self._node, others):
             self._disk.record_admission(absence)
-        if pairs.third_is_missing(others) and not OVERRIDE.exists():
-            [third], [second] = set(self._peers) - set(others), others.values()
+        if self._must_pair(others):
+            [third] = set(self._peers) - set(others)
             log.warning("going on without %s, since the ledger's last mark is here", third.name)
             earlier = pairs.absence_of(third, {self._node: self._report(), **others})
-            self._absences.add(third.name, earlier or max(self._version, second.monitor_version))
-            self._in_doubt, self._caught_up = False, True
-        elif self._absences.versions or any(report.absent for report in others.values()):
+            newest = max(self._version, *(report.monitor_version for report in others.values()))
+            self._absences.add(third.name, earlier or newest)
+            self._has_paired = True
+            if self._is_one_of_three:  # one of the two has all, and nothing is served without it
+                self._in_doubt, self._caught_up = False, True
+        elif self._is_one_of_three and (self._absences.versions or any(r.absent for r in others.values())):
             self._in_doubt = True
 
-    def _ask_the_ledger(self) -> bool | None:
-        return pairs.last_mark(self._config) in self._marks if self._marks else None
+    def _must_pair(self, others: rules.Reports) -> bool:
+        must = pairs.must_pair(self._node, self._in_doubt, self._peers, others)
+        return must and pairs.have_a_witness(self._config) and not OVERRIDE.exists()
 
-    def _show_the_marks(self) -> None:
+    def _show_the_marks_if_awaited(self, own: Report) -> None:
         """Without a quorum its daemons serve nothing, so stopping them costs nothing."""
+        others = self._board.reports()
+        silent = maps.the_only_silent(self._peers, others)
+        if not silent or not pairs.is_awaited(self._node, own, others):
+            return
         for part in "osd", "monitor":
             self._ceph.stop(part)
-        self._marks = self._disk.marks(self._ceph)
+        self._evidence.search(silent)
         self._version = self._disk.monitor_version(self._ceph)
         for part in "monitor", "osd":
             self._ceph.start(part)
@@ -263,10 +271,8 @@ class Supervisor:
                 self._lead(seen)
             else:
                 self._hand_over()
-            if pairs.have_a_witness(self._config) and pairs.is_awaited(
-                seen[self._node], self._board.reports()
-            ):
-                self._show_the_marks()
+            if self._is_one_of_three and pairs.have_a_witness(self._config):
+                self._show_the_marks_if_awaited(seen[self._node])
             if any(group.unfound for group in rules.groups(seen)):
                 self._drop_stuck_requests()
             if any(report.erasing for report in seen.values()):
@@ -303,7 +309,7 @@ class Supervisor:
         """Other threads call this too."""
         disk_bytes, capacity_bytes = self._disk.capacity()
         return replace(
-            Report() if self._watch.frozen else reports.of_daemons(),
+            self._evidence.added_to(Report() if self._watch.frozen else reports.of_daemons()),
             in_use=self._disk.in_use,
             start=self._start.id,
             heard=self._keeper.heard,
@@ -311,8 +317,6 @@ class Supervisor:
             empty=self._damaged or self._disk.is_empty,
             in_doubt=self._in_doubt,
             monitor_version=self._version,
-            has_last_mark=self._has_last_mark.value if self._marks else None,
-            has_newest_disk=not self._in_doubt and (self._caught_up or self._start.is_vouched_for),
             absent=self._absences.versions,
             admitted=self._admitted,
             monitor_started=self._ceph.has_started("monitor"),
@@ -330,8 +334,10 @@ class Supervisor:
             self._empty = False
         if rules.has_peered(self._node, seen):
             self._caught_up = True
-        if seen[self._node].votes and not self._in_doubt:
-            self._version, self._marks = 0, set()
+            self._disk.record_peering(seen[self._node].osd_epoch)
+        if (seen[self._node].votes or not has_monitor(self._node)) and not self._in_doubt:
+            self._version = 0
+            self._evidence.forget()
         self._absences.follow(seen[self._node], seen)
         return seen
 
@@ -357,12 +363,10 @@ class Supervisor:
                 self._ceph.pause(1)
 
     def _wait_for_the_others(self, rule: Callable[[rules.Reports], str]) -> rules.Reports:
-        may_pair = pairs.have_a_witness(self._config) and not (
-            self._empty or self._ceph.has_started("monitor")
-        )
+        may_pair = has_monitor(self._node) and not (self._empty or self._ceph.has_started("monitor"))
 
         def waits(others: rules.Reports) -> str:
-            if may_pair and pairs.third_is_missing(others) and not OVERRIDE.exists():
+            if may_pair and self._must_pair(others):
                 raise _ThirdLeft
             return rule(others) or self._start.waits(others)
 
@@ -388,7 +392,12 @@ class Supervisor:
     def _osd_waits_in_doubt(self, others: rules.Reports) -> str:
         if rules.is_new(self._disk.in_use, self._peers, others):
             return ""
-        return rules.osd_waits_in_doubt(self._version, self._node, self._peers, others)
+        if pairs.third_is_missing(self._node, others) and not has_monitor(self._node):
+            self._evidence.search_if_due(others)
+        rule = partial(rules.osd_waits_in_doubt, self._version, self._node, others=others)
+        if rule(self._peers):
+            self._evidence.testify_if_due(others)
+        return rule(maps.needed(self._evidence.testimony, self._peers, others))
 
     def _wait_when_empty(self, others: rules.Reports) -> str:
         if self._disk.in_use and self._all_were_emptied(others):

@@ -1,33 +1,35 @@
-"""How two of three nodes go on after all were down, although the third does not return.
+"""How two of the three monitors go on after all nodes were down, although the third's node does not return.
 
-By themselves they cannot tell their disks from old copies. The ledger can: it records the last mark that the
-store took, and a disk that has that mark is as new as every change that was marked. A disk may yet lack later
-decisions of the monitors, and the third node has heard of neither start. So the two record its absence. While
-that stands, seals do not suffice, and the third stays out if its monitor knows more than theirs did.
+By themselves the nodes cannot tell their disks from old copies. The ledger can: it records the last mark that
+the store took, and a disk that has that mark is as new as every change that was marked. In a store of three
+each node holds every object, so one such disk is enough. In a larger store the mark only shows that a witness
+of the last change is among the nodes that answer, and maps.py then decides about the OSDs.
+
+A disk may yet lack later decisions of the monitors, and the third node has heard of neither start. So the two
+record its absence. While that stands, the third stays out if its monitor knows more than theirs did, and in a
+store of three, seals do not suffice.
 """
 
 import asyncio
 import contextlib
 import math
+from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
 
-from kinmul.bundled.ceph.programs import COPIES
+from kinmul.bundled.ceph.programs import COPIES, MONITORS, has_monitor
 from kinmul.bundled.ceph.reports import Report
 from kinmul.bundled.ceph.rules import IN_DOUBT, Reports, names
 from kinmul.config import Config, Node
 from kinmul.integrity import agreement, marks
 from kinmul.supervision.private_files import write_private
 
-PATIENCE_S = 5  # for the third, before a node searches its disk for marks
-
 
 def have_a_witness(config: Config) -> bool:
-    """Only of three nodes does each hold every mark. A lone ledger goes back with its machine."""
+    """Whether there is a ledger that can judge. A lone ledger goes back with its machine."""
     stores, ledgers = ([node.host for node in config.nodes_of(role)] for role in ("store", "ledger"))
-    is_apart = len(ledgers) > 1 or bool(config.external.ledger_dsn or set(ledgers) - set(stores))
-    return len(stores) == COPIES and is_apart
+    return len(ledgers) > 1 or bool(config.external.ledger_dsn or set(ledgers) - set(stores))
 
 
 def last_mark(config: Config) -> str:
@@ -48,28 +50,45 @@ class Marker:
             self._marked = epoch
 
 
-def third_is_missing(others: Reports) -> bool:
-    """A peer that votes has a quorum with the third, whether or not that answers here."""
-    return len(others) < COPIES - 1 and not any(report.votes for report in others.values())
+def third_is_missing(node: Node, others: Reports) -> bool:
+    """A peer that votes has a quorum with the third monitor, whether or not that one's node answers here."""
+    answering = sum(map(has_monitor, (node, *others)))
+    return answering < MONITORS and not any(report.votes for report in others.values())
 
 
-def are_current(own: Report, others: Reports) -> bool:
-    """Whether one of the two has the mark, and the other has too, or is known to be on its newest disk."""
-    both = [own, *others.values()]
-    known = all(each.monitor_version and (each.has_last_mark or each.has_newest_disk) for each in both)
-    return bool(others) and known and any(each.has_last_mark for each in both)
+def must_pair(node: Node, in_doubt: bool, peers: Sequence[Node], others: Reports) -> bool:
+    """Whether this monitor may start only on the ledger's word. In a larger store a seal is as good."""
+    return third_is_missing(node, others) and (in_doubt or len(peers) < COPIES)
+
+
+def are_current(nodes: int, reports: Reports) -> bool:
+    """Whether the two monitors among these may form a quorum. All `nodes` but one must have reported."""
+    disks = reports.values()
+    monitors = [report for node, report in reports.items() if has_monitor(node)]
+    versions = [each.monitor_version for each in monitors]
+    if len(reports) < nodes - 1 or not all(versions) or not any(each.has_last_mark for each in disks):
+        return False
+    known = max(each.monitor_epoch for each in monitors)
+    know_every_map = all(0 < each.disk_epoch <= known for each in disks)
+    if nodes > COPIES:
+        return know_every_map and max(versions) - min(versions) <= 1  # both were in the last quorum
+    one_is_whole = any(each.has_last_mark and each.had_caught_up for each in disks)
+    return (know_every_map and one_is_whole) or all(each.has_last_mark for each in disks)
 
 
 def absence_of(node: Node, others: Reports) -> int:
     """The decision after which they went on without it, or 0. A record that only one has is outdated."""
-    recorded = [each.absent.get(node.name, 0) for each in others.values()]
+    recorded = [report.absent.get(node.name, 0) for peer, report in others.items() if has_monitor(peer)]
     return max(recorded, default=0) if all(recorded) else 0
 
 
-def waits(node: Node, own: Report, peers: list[Node], others: Reports) -> str:
-    """What a node with data waits for before all else, or ""."""
-    if third_is_missing(others) and not are_current(own, others):
-        verdict = ": it lacks the ledger's last mark" if own.has_last_mark is False else ""
+def waits(node: Node, own: Report, peers: Sequence[Node], others: Reports) -> str:
+    """What a monitor's node with data waits for before all else, or ""."""
+    if must_pair(node, own.in_doubt, peers, others) and not are_current(
+        len(peers) + 1, {node: own, **others}
+    ):
+        lacks_it = own.has_last_mark is False and len(peers) < COPIES
+        verdict = ": it lacks the ledger's last mark" if lacks_it else ""
         return f"{names([peer for peer in peers if peer not in others])} to return, {IN_DOUBT}{verdict}"
     # A monitor may have accepted one decision that never reached another.
     recorded = absence_of(node, others)
@@ -81,10 +100,10 @@ def waits(node: Node, own: Report, peers: list[Node], others: Reports) -> str:
     return ""
 
 
-def is_awaited(own: Report, others: Reports) -> bool:
-    """Whether a node that runs alone must show its marks, so that a second can join it."""
+def is_awaited(node: Node, own: Report, others: Reports) -> bool:
+    """Whether one of three nodes runs alone and must show its marks, so that a second can join it."""
     is_asked = any(report.waiting_for and not report.empty for report in others.values())
-    return is_asked and third_is_missing(others) and not (own.votes or own.monitor_version)
+    return is_asked and third_is_missing(node, others) and not (own.votes or own.monitor_version)
 
 
 class Absences:

@@ -29,7 +29,15 @@ from kinmul.supervision.private_files import write_private
 log = logging.getLogger(__name__)
 
 PACKAGES = ("ceph-mon", "ceph-osd", "radosgw")
-_TOOLS = ("ceph", "ceph-bluestore-tool", "ceph-kvstore-tool", "monmaptool", "rados", "radosgw-admin")
+_TOOLS = (
+    "ceph",
+    "ceph-bluestore-tool",
+    "ceph-kvstore-tool",
+    "monmaptool",
+    "osdmaptool",
+    "rados",
+    "radosgw-admin",
+)
 OFFSETS = {"gateway": 0, "report": 1, "monitor": 2, "osd": 3}  # the OSD chooses among all the other ports
 MONITORS = 3  # the first store nodes run one each
 COPIES, FEWEST_COPIES = 3, 2

@@ -54,14 +54,17 @@ class Heard(msgspec.Struct, frozen=True, array_like=True):
 class Report(msgspec.Struct, frozen=True, kw_only=True):
     in_use: bool = False
     start: str = ""  # the ID of this start of the node
-    heard: dict[str, Heard] = {}  # by the other nodes' names, if it has a monitor
+    heard: dict[str, Heard] = {}  # by the other nodes' names, if it is a keeper
     waiting_for: str = ""  # why the node does not start its monitor or its OSD
     empty: bool = True
     in_doubt: bool = False  # its folder may be an old copy, and has not been compared with the others yet
     monitor_version: int = 0  # how far its monitor had come before it was started, until it has joined
-    # See pairs.py for these four:
+    testimony: str = ""  # that it was in service to the end, while it is in doubt; see maps.py
+    # See pairs.py for these six:
+    monitor_epoch: int = 0  # of the newest map of the OSDs that its monitor had, as `monitor_version`
+    disk_epoch: int = 0  # of the newest one that its OSD had; 0 until the disk was searched
+    had_caught_up: bool = False  # by that map
     has_last_mark: bool | None = None  # until the disk was searched and the ledger has answered
-    has_newest_disk: bool = False  # by its seal, or since it has not stopped
     absent: dict[str, int] = {}
     admitted: int = 0  # its own absence, once it has passed that test; its monitor then learns more
     monitor_started: bool = False

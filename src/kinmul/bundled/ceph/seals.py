@@ -1,12 +1,12 @@
 """How a node that was stopped in order shows that its disk is its newest.
 
 A disk cannot vouch for itself, since a snapshot holds all that is on it. So each start of a node has a random
-ID, and the monitors' nodes remember the last start of every other node. A node that stops in order leaves a
-seal, which names its start and a few of those nodes as keepers. The seal holds if no keeper has heard of a
-later start.
+ID, which three other nodes remember: its keepers. A node that stops in order leaves a seal, which names its
+start. The seal holds if two keepers have heard of no later start. No daemon starts until two keepers have
+heard of the new start, so a seal that has been used never holds again.
 
-No daemon starts until every keeper, or any two other monitors' nodes, have heard of the new start. Any
-such two include a keeper, so a seal that has been used never holds again.
+In a store of three a node has only two keepers. So that it can start without one, its seal names the other,
+whose word is then enough.
 """
 
 import contextlib
@@ -17,13 +17,18 @@ from pathlib import Path
 import msgspec
 
 from kinmul import disks
-from kinmul.bundled.ceph.programs import MONITORS, has_monitor
+from kinmul.bundled.ceph.programs import number
 from kinmul.bundled.ceph.reports import Heard
 from kinmul.bundled.ceph.rules import Reports
 from kinmul.config import Node
 from kinmul.supervision.private_files import write_private
 
-_MAJORITY = MONITORS // 2 + 1
+_KEEPERS, _MAJORITY = 3, 2
+
+
+def is_keeper(node: Node, peers: Sequence[Node]) -> bool:
+    """The first four nodes are, so that each of them has three others."""
+    return sum(number(peer) < number(node) for peer in peers) <= _KEEPERS
 
 
 class Seal(msgspec.Struct, frozen=True):
@@ -34,18 +39,21 @@ class Seal(msgspec.Struct, frozen=True):
 class Start:
     """One start of a node, with the seal that it found on its disk."""
 
-    def __init__(self, node: Node, found: Seal | None) -> None:
+    def __init__(self, node: Node, peers: Sequence[Node], found: Seal | None) -> None:
         self.id, self._node, self._found = secrets.token_hex(8), node, found
+        self._keepers = sorted(peers, key=number)[:_KEEPERS]
+        self._named = found.keepers if found and len(peers) < _KEEPERS else ()
         self._heard_by: set[str] = set()
         self._vouchers: set[str] = set()
 
     @property
     def is_vouched_for(self) -> bool:
-        return self._found is not None and self._vouchers.issuperset(self._found.keepers)
+        by_name = bool(self._named) and self._vouchers.issuperset(self._named)
+        return by_name or len(self._vouchers) >= _MAJORITY
 
     def waits(self, others: Reports) -> str:
         """Whom it waits for, or "" once the seal holds or no earlier seal can hold again."""
-        for peer in filter(has_monitor, others):
+        for peer in others.keys() & self._keepers:
             heard = others[peer].heard.get(self._node.name)
             if not heard or heard.last == self.id:  # one that remembers no start vouches for none
                 self._heard_by.add(peer.name)
@@ -53,15 +61,14 @@ class Start:
                 self._vouchers.add(peer.name)
         if self.is_vouched_for or len(self._heard_by) >= _MAJORITY:
             return ""
-        silent = sorted(set(self._found.keepers) - self._heard_by) if self._found else []
+        silent = sorted(set(self._named) - self._heard_by)
         return (
             f"{' and '.join(silent) or 'the other nodes'} to return, because its own disk may be an old copy"
         )
 
-    def seal(self, likeliest_first: Sequence[Node]) -> Seal:
-        """Names as few keepers as are safe, from the monitors' nodes that are likeliest to be there next."""
-        keepers = likeliest_first[: len(likeliest_first) - _MAJORITY + 1]
-        return Seal(self.id, tuple(keeper.name for keeper in keepers))
+    def seal(self, likeliest: Node) -> Seal:
+        """Names the keeper that is likeliest to be there at the next start."""
+        return Seal(self.id, (likeliest.name,))
 
 
 class Keeper:
