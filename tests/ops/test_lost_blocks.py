@@ -11,7 +11,7 @@ import psycopg
 import pytest
 
 from kinmul import disks
-from kinmul.bundled.postgres import blanks, blocks, commit_log, damage, erasing
+from kinmul.bundled.postgres import blanks, blocks, commit_log, damage, erasing, wal
 from kinmul.bundled.postgres.server import Server, programs, unprivileged
 from kinmul.ledger import connect
 from kinmul.ledger.replicas import durability, files, positions
@@ -161,6 +161,20 @@ def test_a_small_table_keeps_its_rows_if_the_disk_loses_them_while_postgresql_ru
         write(server.data / files_of(server)[0], bytes(8192))
         assert connection.execute("SELECT count(*) FROM t").fetchall() == [(999,)]
         assert damage.examine_running(server)
+
+
+def test_the_log_is_read_once_however_many_tables_have_changed_since_the_checkpoint(server, monkeypatch):
+    """A failover waits for the search. With a pass over the log for each file, it took ten seconds."""
+    passes, changed_blocks = [], wal.changed_blocks
+    monkeypatch.setattr(
+        wal, "changed_blocks", lambda *given: passes.append(given[1]) or changed_blocks(*given)
+    )
+    with connected(server) as connection:
+        for number in range(10):
+            connection.execute(f"CREATE TABLE new_{number} AS SELECT generate_series(1, 999) AS n")
+            connection.execute(f"CREATE INDEX ON new_{number} (n)")
+        assert not damage.examine_running(server)
+    assert len(passes) == 1 and len(passes[0]) >= 10
 
 
 def test_a_block_of_a_large_table_that_goes_blank_is_found_by_the_next_search(server):

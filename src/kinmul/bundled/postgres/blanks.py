@@ -7,19 +7,33 @@ An unused block differs from a lost one in that no index points into it.
 """
 
 import collections
+import contextlib
 import functools
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
 from kinmul.bundled.postgres import blocks, wal
 from kinmul.bundled.postgres.server import Server
 
 
-def lost(server: Server, heap: str, indexes: Sequence[str]) -> set[tuple[str, int]]:
-    """The file and number of each block that a table has lost. The first index is the witness of its rows."""
-    searches = {index: functools.partial(_lost_branches, server.data / index) for index in indexes}
-    searches[heap] = functools.partial(_lost_rows, server.data / heap, server.data / indexes[0])
-    return {(file, block) for file, search in searches.items() for block in _unlogged(server, file, search)}
+def lost(server: Server, tables: Sequence[Sequence[str]]) -> set[tuple[str, int]]:
+    """The file and number of each block that these tables have lost.
+
+    Each is given by its name, its file and those of its indexes. The first index is the witness of its rows.
+    A block that has changed since the last checkpoint need not be in its file yet, since the log has it. A
+    failover waits for this search, so the log is read once for all files.
+    """
+    searches: dict[str, Callable[[], set[int]]] = {}
+    for _, heap, *indexes in tables:
+        searches |= {index: functools.partial(_lost_branches, server.data / index) for index in indexes}
+        searches[heap] = functools.partial(_lost_rows, server.data / heap, server.data / indexes[0])
+    while suspects := {file for file, _ in _absent(searches)}:
+        searches, checkpoint = {file: searches[file] for file in suspects}, server.last_checkpoint()
+        found = _absent(searches) - wal.changed_blocks(server, suspects, checkpoint)
+        dropped = {file for file in {file for file, _ in found} if wal.is_dropped(server, file, checkpoint)}
+        if server.last_checkpoint() == checkpoint:
+            return {(file, block) for file, block in found if file not in dropped}
+    return set()
 
 
 def absent_files(server: Server, tables: Sequence[Sequence[str]]) -> set[str]:
@@ -35,17 +49,12 @@ def absent_files(server: Server, tables: Sequence[Sequence[str]]) -> set[str]:
     return absent
 
 
-def _unlogged(server: Server, file: str, search: Callable[[], set[int]]) -> set[int]:
-    """A block that has changed since the last checkpoint need not be in its file yet. The log has it."""
-    if not search():
-        return set()
-    while True:
-        checkpoint = server.last_checkpoint()
-        found = search() - wal.changed_blocks(server, file, checkpoint)
-        if found and wal.is_dropped(server, file, checkpoint):
-            return set()
-        if server.last_checkpoint() == checkpoint:
-            return found
+def _absent(searches: Mapping[str, Callable[[], set[int]]]) -> set[tuple[str, int]]:
+    found: set[tuple[str, int]] = set()
+    for file, search in searches.items():
+        with contextlib.suppress(FileNotFoundError):  # `absent_files` tells a dropped table from a loss
+            found |= {(file, block) for block in search()}
+    return found
 
 
 def _lost_branches(index: Path) -> set[int]:

@@ -30,17 +30,15 @@ def examine(server: Server) -> bool:
     Only files are read, so PostgreSQL may be running, stopped or crashed.
     """
     examine_commit_log(server)
-    for table, heap, *indexes in _listed(server) if _is_whole(server) else ():
-        # A table may be dropped, or the whole folder replaced. `_lost_files` tells that from a loss.
-        with contextlib.suppress(FileNotFoundError, NodeFailed):
-            if (lost := blanks.lost(server, heap, indexes)) and (
-                lost := lost & blanks.lost(server, heap, indexes)
-            ):
-                file, block = min(lost)
-                _mark(
-                    server, f"block {block} of the ledger's table {table} is lost from {server.data / file}"
-                )
-                break
+    tables = _listed(server) if _is_whole(server) else []
+    with contextlib.suppress(FileNotFoundError, NodeFailed):  # the whole folder may be replaced
+        lost = blanks.lost(server, tables)
+        files_of_lost = {file for file, _ in lost}
+        suspects = [table for table in tables if files_of_lost.intersection(table[1:])]
+        if confirmed := lost & blanks.lost(server, suspects):
+            file, block = min(confirmed)
+            name = next(name for name, *own in suspects if file in own)
+            _mark(server, f"block {block} of the ledger's table {name} is lost from {server.data / file}")
     return server.damage.exists()
 
 

@@ -2,24 +2,23 @@
 
 import itertools
 import re
-import subprocess
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
+from subprocess import DEVNULL, PIPE, Popen
 
 from kinmul.bundled.postgres import server as postgres
 from kinmul.bundled.postgres.server import Checkpoint, Server
 from kinmul.supervision.children import NodeFailed
 
-_FILTERS_SINCE = 15  # the version of pg_waldump that first has -R
 
-
-def changed_blocks(server: Server, file: str, since: Checkpoint) -> set[int]:
-    """The file's blocks that have changed, on any timeline. Recovery would write each of them anew."""
-    relation = file.replace("base", "1663").replace("global", "1664/0")  # the numbers of those tablespaces
-    only = ["-R", relation] if int((server.data / "PG_VERSION").read_text()) >= _FILTERS_SINCE else []
+def changed_blocks(server: Server, files: Collection[str], since: Checkpoint) -> set[tuple[str, int]]:
+    """The blocks of these files that have changed, on any timeline. Recovery would write each anew."""
+    # The log has the numbers of those two tablespaces.
+    by_relation = {file.replace("base", "1663").replace("global", "1664/0"): file for file in files}
     return {
-        int(block)
-        for record in _records(server, since, *only)
-        for block in re.findall(rf"rel {relation} blk (\d+)", record)
+        (by_relation[relation], int(block))
+        for record in _records(server, since)
+        for relation, block in re.findall(r"rel ([\d/]+) blk (\d+)", record)
+        if relation in by_relation
     }
 
 
@@ -30,21 +29,21 @@ def is_dropped(server: Server, file: str, since: Checkpoint) -> bool:
 def last_commits(server: Server, before: Checkpoint) -> set[int]:
     """The transactions that committed before the checkpoint, in its segment or the previous one."""
     names = [name for name in _segments(server) if before.segment[:8] <= name <= before.segment]
-    dump = "".join(_dump(server, "--rmgr=Transaction", name) for name in names[-2:])
+    dump = "".join(line for name in names[-2:] for line in _dump(server, "--rmgr=Transaction", name))
     commits = re.findall(r"tx: +(\d+), lsn: (\w+)/(\w+).* desc: COMMIT ", dump)
     return {int(number) for number, high, low in commits if _position(high, low) < before.redo}
 
 
 def _records(server: Server, since: Checkpoint, *only: str) -> Iterator[str]:
     recent = (name for name in _segments(server) if name[8:] >= since.segment[8:])
-    if not _dump(server, "--limit=1", since.segment):
+    if not list(_dump(server, "--limit=1", since.segment)):
         raise NodeFailed(f"pg_waldump cannot read {since.segment}")
     for _, of_timeline in itertools.groupby(recent, lambda name: name[:8]):
         names = list(of_timeline)
-        dump = _dump(server, *only, names[0], names[-1])
-        for high, low, record in re.findall(r"lsn: (\w+)/(\w+)(.*)", dump):
-            if _position(high, low) >= since.redo:
-                yield record
+        for line in _dump(server, *only, names[0], names[-1]):
+            record = re.search(r"lsn: (\w+)/(\w+)(.*)", line)
+            if record and _position(record[1], record[2]) >= since.redo:
+                yield record[3]
 
 
 def _position(high: str, low: str) -> int:
@@ -55,10 +54,10 @@ def _segments(server: Server) -> list[str]:
     return sorted(file.name for file in server.data.glob("pg_wal/" + "[0-9A-F]" * 24))
 
 
-def _dump(server: Server, *words: str) -> str:
-    """Its exit code says nothing, since it calls the end of the log an error."""
+def _dump(server: Server, *words: str) -> Iterator[str]:
+    """Yields its lines. Its exit code says nothing, since it calls the end of the log an error."""
     argv = [str(postgres.programs(server.config) / "pg_waldump"), *words]
-    done = subprocess.run(argv, cwd=server.data, capture_output=True, text=True, errors="replace")
-    if done.returncode < 0:
+    with Popen(argv, cwd=server.data, stdout=PIPE, stderr=DEVNULL, text=True, errors="replace") as dump:
+        yield from dump.stdout or ()
+    if dump.returncode < 0:
         raise NodeFailed("pg_waldump was killed")
-    return done.stdout
