@@ -212,3 +212,16 @@ async def test_a_tick_looks_only_at_the_workers_that_are_due(thousand, monkeypat
     made._look_by(made.sessions["worker-1"], 0)
     made.tick()
     assert [call.args[0].member.name for call in look.call_args_list] == ["worker-1"]
+
+
+async def test_a_machine_is_lost_only_when_none_of_its_workers_answers():
+    workers = pool.Pool("one", Mock(call=(engine := Workers()).call), 1e8)
+    workers.set_members(member(number, "struck" if number < 2 else "sound") for number in range(4))
+    assert not workers.has_lost("struck")  # none has been called yet
+    workers.tick()
+    await settle()
+    for number, is_lost in (0, False), (1, True):
+        engine.held[f"worker-{number}"].set_exception(Unavailable("it was killed"))
+        await settle()
+        assert [workers.has_lost(each) for each in ("struck", "sound", "unknown")] == [is_lost, False, False]
+    workers.set_members([])

@@ -5,7 +5,7 @@ from unittest.mock import AsyncMock, MagicMock, Mock, patch
 
 import pytest
 
-from kinmul.config import PolicySettings, WorkerSettings
+from kinmul.config import Node, PolicySettings, WorkerSettings
 from kinmul.coordinator import runner
 from kinmul.coordinator.jobs.pulse import MISSED_BEATS, Silences
 from kinmul.errors import Unavailable
@@ -182,3 +182,25 @@ def test_a_coordinator_that_is_slow_to_find_a_restarted_ledger_is_not_silent():
     for beat in range(3):
         silences.after(Reading("before", {"observer": beat, "owner": beat}))
     assert not any(silences.after(Reading("after", {"observer": beat, "owner": 2})) for beat in range(100))
+
+
+def test_a_coordinator_that_has_not_found_the_new_primary_is_unheard():
+    silences = Silences()
+    for beat in range(MISSED_BEATS):
+        assert not silences.unheard(["observer", "owner"])
+        silences.after(Reading("after", {"observer": beat}))
+    assert silences.unheard(["observer", "owner"]).keys() == {"owner"}
+    silences.after(Reading("after", {"observer": MISSED_BEATS, "owner": 0}))
+    assert not silences.unheard(["observer", "owner"])
+
+
+@pytest.mark.parametrize(("lost", "held_by"), [("10.0.0.1", ("other", 2)), ("10.0.0.2", ("owner", 1))])
+async def test_an_old_job_is_taken_at_once_only_if_its_unheard_owners_machine_is_lost(rig, lost, held_by):
+    rig.desk.server.sql("UPDATE jobs SET started_at = now() - interval '1 hour'")
+    rig.other._coordinators = [Node(name="owner", role="coordinator", host="10.0.0.1", port=7000)]
+    rig.other._pool.has_lost = lambda machine: machine == lost
+    pulse = Mock(silent_s={}, unheard_s={"owner": 0.5}, silence=AsyncMock(side_effect=[None, EOFError]))
+    with pytest.raises(EOFError):
+        await rig.other.relieve_the_silent(pulse)
+    await rig.other._claim()
+    assert await rig.held_by() == held_by

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import socket
 import time
 from collections.abc import Iterable
 from functools import partial
@@ -59,7 +60,7 @@ class Runner:
     ) -> None:
         self.watchdog = Watchdog()
         self.endings = Endings()
-        self._policy = config.policy
+        self._policy, self._coordinators = config.policy, config.nodes_of("coordinator")
         # A worker's disk must have room for many, and its memory for those that it archives at once.
         self._segment_bytes = min(
             LARGEST_SEGMENT, config.worker.tile_bytes // 16, config.worker.working_bytes // 64
@@ -102,12 +103,19 @@ class Runner:
             group.create_task(self._archive())
 
     async def relieve_the_silent(self, pulse: Pulse) -> None:
-        """Takes a silent coordinator's young jobs before their leases end, and those that it left queued."""
+        """Takes a silent coordinator's young jobs before their leases end, and those that it left queued.
+
+        If all the workers on its machine are silent too, then that machine is lost, and every job is taken.
+        """
+        machines = {node.name: await _address(node.host) for node in self._coordinators}
 
         async def relieve() -> None:
-            silent_s = await pulse.silence()
-            if self._has_workers and any(each < LEASE_S + NOTICE_S for each in silent_s.values()):
-                await self._ledger.pulses.end_leases(silent_s)
+            await pulse.silence()
+            # After that long, the leases have ended by themselves.
+            recent = [name for name, seconds in pulse.unheard_s.items() if seconds < LEASE_S + NOTICE_S]
+            lost = [name for name in recent if self._pool.has_lost(machines[name])]
+            if self._has_workers and (lost or pulse.silent_s.keys() & recent):
+                await self._ledger.pulses.end_leases(pulse.silent_s, lost)
                 self.wake()
 
         await repeat(relieve, lambda: 0)
@@ -315,3 +323,10 @@ class Runner:
             del self._owned[job.claim.job_id]
         self.endings.announce(job.claim.job_id)
         self.wake()
+
+
+async def _address(host: str) -> str:
+    """Returns the address by which the workers on this host name their machine."""
+    with contextlib.suppress(OSError):
+        return await asyncio.to_thread(socket.gethostbyname, host)
+    return host

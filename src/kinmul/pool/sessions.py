@@ -136,6 +136,11 @@ class Pool:
         """Whether the live workers may not check each other's tiles, since the pool has other machines."""
         return len(self._live_machines) < min(2, len(self.topology.machines))
 
+    def has_lost(self, machine: str) -> bool:
+        """Whether this machine has workers, and each has been called in vain."""
+        names = [name for name, session in self.sessions.items() if session.member.machine == machine]
+        return bool(names) and all(name in self._absent for name in names)
+
     @property
     def round_trip_s(self) -> float:
         """What the way to a worker and back adds to any task just now, in this process and in the driver."""

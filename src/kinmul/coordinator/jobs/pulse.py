@@ -9,6 +9,7 @@ import asyncio
 import contextlib
 import logging
 import threading
+from collections.abc import Iterable
 
 from kinmul.config import Config
 from kinmul.errors import Unavailable
@@ -27,11 +28,13 @@ class Silences:
     def __init__(self) -> None:
         self._last = Reading("", {})
         self._missed: dict[str, int] = {}
+        self._own_beats = 0  # on the present server
 
     def after(self, reading: Reading) -> dict[str, float]:
         """The coordinators that are silent, each with the least number of seconds for which it has been."""
         if reading.server != self._last.server:
-            self._last, self._missed = reading, {}
+            self._last, self._missed, self._own_beats = reading, {}, 0
+        self._own_beats += 1
         for name, beats in reading.beats.items():
             if beats != self._last.beats.get(name):
                 self._missed[name] = 0
@@ -40,10 +43,16 @@ class Silences:
         self._last = reading
         return {name: missed * BEAT_S for name, missed in self._missed.items() if missed >= MISSED_BEATS}
 
+    def unheard(self, names: Iterable[str]) -> dict[str, float]:
+        """As `after` gave it, but also with those of `names` that have yet to find the present server."""
+        missed = {name: self._missed.get(name, self._own_beats) for name in names}
+        return {name: beats * BEAT_S for name, beats in missed.items() if beats >= MISSED_BEATS}
+
 
 class Pulse:
     def __init__(self, config: Config, name: str) -> None:
         self.silent_s: dict[str, float] = {}  # as `Silences.after` last gave it
+        self.unheard_s: dict[str, float] = {}  # likewise for `Silences.unheard`
         self._config, self._name = config, name
         self._noticed = asyncio.Event()
 
@@ -57,11 +66,10 @@ class Pulse:
         finally:
             over.set()
 
-    async def silence(self) -> dict[str, float]:
-        """Waits for a beat at which somebody is silent, and returns `silent_s`."""
+    async def silence(self) -> None:
+        """Waits for a beat at which somebody is unheard."""
         await self._noticed.wait()
         self._noticed.clear()
-        return self.silent_s
 
     async def _beat(self, main: asyncio.AbstractEventLoop, over: threading.Event) -> None:
         with contextlib.closing(Database(self._config, size=1)) as database:
@@ -72,11 +80,12 @@ class Pulse:
                 except Exception as error:  # also while an old disk's tables are being migrated
                     if not isinstance(error, Unavailable):
                         log.warning("the ledger takes no beat: %s", error)
-                    self.silent_s, silences = {}, Silences()
+                    self.silent_s, self.unheard_s, silences = {}, {}, Silences()
                     await asyncio.sleep(MISSED_BEATS * BEAT_S)
                     continue
                 for name in self.silent_s.keys() - before.keys():
                     log.warning("%s has fallen silent", name)
-                if self.silent_s and not over.is_set():
+                self.unheard_s = silences.unheard(node.name for node in self._config.nodes_of("coordinator"))
+                if self.unheard_s and not over.is_set():
                     main.call_soon_threadsafe(self._noticed.set)
                 await asyncio.sleep(BEAT_S)
