@@ -2,6 +2,7 @@
 
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -9,6 +10,7 @@ from kinmul.client.transport import service
 from kinmul.client.transport.service import ServiceConnection
 from kinmul.client.transport.transfer import Transfer
 from tests.buckets.mock import serving
+from tests.waiting import wait_until
 
 HOUR_S = 3600
 
@@ -60,3 +62,26 @@ def test_a_server_that_works_is_not_passed_however_slow_the_link(connect, ask, r
     with serving(answer) as first, serving(answer) as second:
         assert ask(connect(first, second), first, second) == 1
         assert len(first.heard) > 1 and not requests_of(second)
+
+
+def test_all_requests_leave_a_frozen_server_although_the_other_cannot_answer_them_yet(connect):
+    """As when the lost machine had the ledger's primary too. No backup wins then, so none is refunded."""
+    thawed, resumed, readers = threading.Event(), threading.Event(), 12
+
+    def stalled(request):
+        return (request.path == "/healthz" or resumed.wait()) and (200, {}, "2")
+
+    with (
+        serving(lambda _: thawed.wait() and None) as frozen,
+        serving(stalled) as sound,
+        ThreadPoolExecutor(readers) as threads,
+    ):
+        try:
+            connection = connect(frozen, sound)
+            reads = [threads.submit(read, connection, frozen, sound) for _ in range(readers)]
+            wait_until(lambda: len(requests_of(sound)) == readers, "every request to move", 60)
+            resumed.set()
+            assert [each.result() for each in reads] == [2] * readers
+        finally:
+            resumed.set()
+            thawed.set()

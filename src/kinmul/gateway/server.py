@@ -20,12 +20,12 @@ from kinmul.config import Config, Node
 from kinmul.errors import Corrupt, Unavailable
 from kinmul.gateway import bundles
 from kinmul.gateway.packing import Packer
+from kinmul.gateway.patience import PatientDatabase
 from kinmul.gateway.read_times import ReadTimes
 from kinmul.gateway.reading import Reader, Wanted
 from kinmul.gateway.receiving import Receiver
 from kinmul.gateway.signing import Signer
 from kinmul.gateway.uploading import Intake
-from kinmul.ledger.database import Database
 from kinmul.ledger.records.segments import Segments
 from kinmul.net import http, tls
 from kinmul.net.listener import Listener
@@ -50,7 +50,7 @@ async def serve(
     config: Config, node: Node, node_start: str, port: socket.socket, folder: Path, is_first: bool
 ) -> None:
     """Runs until cancelled. The first of a gateway's processes archives for a coordinator in `folder`."""
-    database, store = Database(config, size=4), Store(config)
+    database, store = PatientDatabase(config, size=4), Store(config)
     segments, intake = Segments(database), Intake(config, node, database)
     reader = Reader(config, segments, store)
     await (gateway := Gateway(Signer(config, node_start), segments, reader, intake)).listen(

@@ -334,8 +334,10 @@ class _Request:
         idle = now >= self._idle_at()
         if waited_s < self._late_after_s and not idle:
             return False, None
+        if idle and now >= self._frozen_at(newest):  # while the service stalls, no backup would show that
+            policy.cool_down(newest.endpoint)
         if policy.failed_at(newest.endpoint) > newest.began and not policy.failed_at(endpoint):
-            return True, None  # another request has found it frozen meanwhile
+            return True, None  # it has been found frozen meanwhile
         silence_s = min(self._timeout_s / 2, max(self._silence_s, 2 * policy.last_latency_s))
         if now - max(self._heard_at, newest.began) > silence_s and policy.retries.take():
             return True, policy.retries  # a power cut leaves connections that are open but dead
