@@ -61,6 +61,9 @@ def test_any_one_of_the_machines_that_hold_every_role_may_be_lost(tmp_path, coun
     for role, least in {"ledger": min(count, 4), "etcd": 3, "head": 2, "coordinator": 2}.items():
         hosts = [node.host for node in config.nodes_of(role)]
         assert len(set(hosts)) == len(hosts) >= least
+    ledgers = {node.host for node in config.nodes_of("ledger")}
+    beside_a_ledger = {node.role for node in config.nodes if node.host in ledgers}
+    assert count < 8 or beside_a_ledger == {"ledger", "store", "gateway"}
 
 
 def test_on_shared_machines_a_role_can_be_placed_by_hand_or_be_the_operators_own(tmp_path):

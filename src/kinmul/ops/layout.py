@@ -140,8 +140,9 @@ def _spread(
 ) -> dict[Role, Sequence[str]]:
     """Returns machines for the roles that were not `given` any, so that any one machine may be lost.
 
-    Every machine has a node of the store, and a gateway. Ceph's monitors are on the first three, so the
-    ledgers take the last ones. A machine of a large cluster then holds at most one of the two leaders.
+    Every machine has a node of the store, and a gateway. Ceph's monitors and etcd are on the first three,
+    and the ledgers on the last ones. So from seven machines on, the loss of the ledger's primary is not
+    followed by a wait for etcd. See journal/a-whole-machine-is-lost.md.
     """
     if len(set(machines)) < max(3, len(machines)) or any(":" in machine for machine in machines):
         raise NodeFailed("--machines takes three or more different hosts, without ports")
@@ -150,6 +151,7 @@ def _spread(
     places: dict[Role, Sequence[str]] = {
         "store": machines,
         "ledger": machines[-_LEDGERS:],
+        "etcd": [] if given["ledger"] else machines[:3],
         "head": machines[:2],
         "coordinator": coordinators,
         "gateway": [machine for machine in machines if machine not in with_gateway],

@@ -28,7 +28,7 @@ from kinmul.errors import Corrupt, Refused, Unavailable
 from kinmul.net import s3_errors
 from kinmul.net.policy import POLL_S, Attempt, Policy, TryAgain, Unreachable
 from kinmul.store import credentials
-from kinmul.store.connection import KEPT, connect
+from kinmul.store.connection import KEPT, connect, near_endpoints
 from kinmul.store.keys import PROBES, digest_of, holds, places_of
 
 # obstore otherwise starts a thread for every core, in each of the hundreds of workers on a machine.
@@ -118,6 +118,8 @@ class Store:
         self.cluster_id = config.cluster_id
         self._config, self._deadline_s = config, deadline_s
         self._endpoints = list(endpoints or config.store_urls)
+        # The one on this machine is asked first. That spares the link, and it is not lost without its caller.
+        self._near = near_endpoints(config)
         self._is_folder = not (config.external.store_urls or config.runs_ceph)
         self._may_be_seaweed = bool(config.external.store_urls)
         self._obeys_conditions = not config.external.store_urls  # another might replace a sound object
@@ -294,7 +296,8 @@ class Store:
                     raise Denied from error
                 raise
 
-        order = ATTEMPTS_PER_ENDPOINT * random.sample(self._endpoints, len(self._endpoints))
+        shuffled = random.sample(self._endpoints, len(self._endpoints))
+        order = ATTEMPTS_PER_ENDPOINT * sorted(shuffled, key=lambda endpoint: endpoint not in self._near)
         silence_s = SILENT_SHARE * self._deadline_s + extra_s / 2  # a large write is silent while it is sent
         return await policy.call(order, send, timeout_s=self._deadline_s + extra_s, silence_s=silence_s)
 

@@ -12,6 +12,7 @@ from obstore.store import S3Store
 
 from kinmul.config import Config
 from kinmul.net import tls
+from kinmul.net.addresses import can_bind
 from kinmul.net.policy import Attempt, Policy, TryAgain, Unreachable
 from kinmul.store import credentials, signatures
 
@@ -114,3 +115,9 @@ def _hide_aws_variables() -> None:
     for name in list(os.environ):
         if name.startswith("AWS_"):
             os.unsetenv(name)
+
+
+def near_endpoints(config: Config) -> set[str]:
+    """Returns the endpoints of the bundled store that run on this machine, if its roles share machines."""
+    nodes = config.nodes_of("store") if config.shared_machines else ()
+    return {url for node, url in zip(nodes, config.store_urls, strict=False) if can_bind(0, node.host)}

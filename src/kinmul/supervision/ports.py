@@ -6,6 +6,7 @@ import socket
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
+from kinmul.net.addresses import can_bind as can_bind
 from kinmul.supervision.children import NodeFailed
 
 BLOCK = 10
@@ -27,15 +28,6 @@ def claim(port: int) -> bool:
             return False
         _claims[port] = token
     return True
-
-
-def can_bind(port: int, host: str = "") -> bool:
-    """Whether the port is free. With port 0, whether `host` is this machine."""
-    with socket.socket() as probe, contextlib.suppress(OSError):
-        probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        probe.bind((host, port))
-        return True
-    return False
 
 
 def reserve(host: str, port: int) -> socket.socket | None:

@@ -16,8 +16,10 @@ from kinmul.supervision.credentials import Credentials
 class Etcd:
     """Each call tries the member that answered last, then the others, and raises `Unavailable`."""
 
-    def __init__(self, members: Sequence[Node], credentials: Credentials) -> None:
-        self.members, self._context = tuple(members), credentials.context(server=False)
+    def __init__(self, members: Sequence[Node], credentials: Credentials, host: str = "") -> None:
+        """A member on the caller's own `host` is asked first, since no lost machine takes it away."""
+        self.members = tuple(sorted(members, key=lambda member: member.host != host))
+        self._context = credentials.context(server=False)
         self._kept: dict[Node, HTTPSConnection] | None = None
 
     def for_one_thread(self) -> "Etcd":

@@ -163,7 +163,7 @@ def main(directory: Path, name: str) -> None:
     nodes = {node.name: node for node in config.nodes_of("ledger")}
     if damage.examine_running(Server(config, nodes[name], directory)):
         sys.exit(f"the data of {name} is damaged")
-    etcd = Etcd(config.nodes_of("etcd"), Credentials.within(directory))
+    etcd = Etcd(config.nodes_of("etcd"), Credentials.within(directory), nodes[name].host)
     votes: dict[str, Standby | None] = dict.fromkeys(nodes)
     claim, polling = timelines.Claim(etcd, name), False
     for polls in range(1, _MAX_POLLS):

@@ -61,7 +61,7 @@ class Replica:
         self._suspect.touch()
         self._credentials = credentials.issue(config, server.node, server.directory)
         save_config(config, server.directory / promotion.CONFIG_FILE)
-        self._etcd = Etcd(config.nodes_of("etcd"), self._credentials)
+        self._etcd = Etcd(config.nodes_of("etcd"), self._credentials, server.node.host)
         damage.examine(server)
         self._lease = leases.Lease(server, self._etcd)
         witness = self._etcd, server.directory, self._name
