@@ -354,7 +354,7 @@ class Cluster:
             for coordinator in range(len(self.role("coordinator"))):
                 self.wait_for_state("live", coordinator=coordinator)
             if sum(len(node.workers) for node in self.workers) > 1:  # a job needs two
-                _run_small_job(client)
+                run_small_job(client)
         self._require_no_damage()  # a node may have failed while it started
 
     def _require_no_damage(self) -> None:
@@ -388,7 +388,7 @@ class Cluster:
         self.await_healthy()
 
 
-def _run_small_job(client: kinmul.Client) -> None:
+def run_small_job(client: kinmul.Client) -> None:
     calls = matrices.cohort(20, 100, random.getrandbits(48))
     cohort = client.upload(calls)
     job = client.submit(cohort)

@@ -35,6 +35,7 @@ LONGEST = (
     "ops/postgres_ha/test_old_disks.py",
     "store/test_room.py",
     "history/test_replicated.py",
+    "history/test_whole_machines.py",
     "history/test_last_changes.py",
     "history/test_lost_tiles.py",
     "roads/",
