@@ -101,11 +101,11 @@ class Secrets(Section, frozen=True, kw_only=True):
     admin_token: str = ""
     ledger_password: str = ""
     ceph_key: str = ""  # from which a replicated store derives all its inner keys
+    store_access_key: str = ""
+    store_secret_key: str = ""
     # Heads and workers get only these:
     ray_token: str
-    pool_key: str  # for requests to workers and to the driver
-    store_access_key: str
-    store_secret_key: str
+    pool_key: str  # for requests to workers and to the driver, and for a worker's to a gateway
 
     def __repr__(self) -> str:
         return "Secrets(...)"
@@ -247,10 +247,16 @@ class Config(Section, frozen=True, kw_only=True):
         """All that heads and workers may know, since whoever takes over one of them can read it."""
         return replace(
             self,
-            secrets=replace(self.secrets, admin_token="", ledger_password="", ceph_key=""),
+            secrets=Secrets(ray_token=self.secrets.ray_token, pool_key=self.secrets.pool_key),
             tls=self.tls and Tls(authority=self.tls.authority),
-            external=replace(self.external, ledger_dsn=""),
+            external=replace(self.external, ledger_dsn="", store_credentials_command=()),
         )
+
+    @property
+    def gives_workers_the_key(self) -> bool:
+        """Whether this is a file for the pool that has the store's key, as those of earlier versions do."""
+        has_key = self.secrets.store_secret_key or self.external.store_credentials_command
+        return bool(has_key) and not self.secrets.admin_token
 
     @property
     def gateways(self) -> tuple[Node, ...]:

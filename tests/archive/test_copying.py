@@ -118,14 +118,14 @@ async def test_a_tile_that_is_damaged_on_its_way_is_sent_again(
     files, store, write, damaged = (
         TileFiles(tmp_path, 1000),
         client.Store(stores.config),
-        client._write,
+        client.Bucket.write,
         [TWO],
     )
 
     async def faulty(bucket, key, data, mode):
         return await write(bucket, key, damaged.pop() if damaged else data, mode)
 
-    monkeypatch.setattr(client, "_write", faulty)
+    monkeypatch.setattr(client.Bucket, "write", faulty)
     await files.put("damaged", digest(ONE), ONE)
     assert await Copier(files, store).answer(Copy((("damaged", digest(ONE), 1),))) == Copied(stored=(0,))
     assert await store.get(keys.table_tile("damaged", digest(ONE))) == ONE

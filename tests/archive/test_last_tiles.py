@@ -1,5 +1,6 @@
 """A node that leaves takes its disk with it, so the store's copies must be whole."""
 
+import asyncio
 import logging
 import signal
 import socket
@@ -23,6 +24,7 @@ from kinmul.store.client import Store
 from kinmul.supervision.children import alive, send
 from kinmul.worker.segments.archiving import Copier
 from kinmul.worker.segments.tile_files import TileFiles
+from tests.store import permitted
 from tests.store.rig import Stores
 from tests.waiting import wait_until
 
@@ -39,10 +41,12 @@ async def test_tiles_are_archived_although_the_node_can_write_no_file(tmp_path, 
     node, name = Node(name="worker", role="worker", host="127.0.0.1", port=1), digest(b"entries")
     await TileFiles(tmp_path / node.worker_names[0] / "tiles", 1 << 20).put("job", name, b"entries")
     with Stores.of(tmp_path, 1) as stores:
+        await Store(stores.config).put(keys.LEDGERS + permitted.LEDGER, b"?")
         monkeypatch.chdir("/proc")
-        setup = ray_node.Setup(stores.config, node, str(tmp_path), until=time.monotonic() + 120)
-        with caplog.at_level(logging.INFO, ray_node.__name__):
-            ray_node.run_program("last_tiles", setup)
+        async with permitted.gateway(stores.config, "tables/job") as gateway:
+            setup = ray_node.Setup(gateway.pool, node, str(tmp_path), until=time.monotonic() + 120)
+            with caplog.at_level(logging.INFO, ray_node.__name__):
+                await asyncio.to_thread(ray_node.run_program, "last_tiles", setup)
         assert "the store has 1." in caplog.text and "exited" not in caplog.text
         assert await Store(stores.config).get_checked(keys.table_tile("job", name), name) == b"entries"
 
@@ -56,21 +60,22 @@ ray_node.run_program("last_tiles", msgspec.json.decode(sys.stdin.readline(), typ
 
 @pytest.fixture
 async def stranded(tmp_path):
-    """The setup of a node with one tile, and the socket of its store, which never answers."""
+    """The setup of a node with one tile, and the socket of its gateway, which never answers."""
     node = Node(name="worker", role="worker", host="127.0.0.1", port=1)
     await TileFiles(tmp_path / node.worker_names[0] / "tiles", 1 << 20).put("job", digest(b"x"), b"x")
     with socket.create_server(("127.0.0.1", 0)) as silent:
-        store = Node(name="store", role="store", host="127.0.0.1", port=silent.getsockname()[1])
-        yield ray_node.Setup(configure.fresh([store]), node, str(tmp_path)), silent
+        store = Node(name="store", role="store", host="127.0.0.1", port=1)
+        gateway = Node(name="gateway", role="gateway", host="127.0.0.1", port=silent.getsockname()[1])
+        yield ray_node.Setup(configure.fresh([store, gateway]).for_pool(), node, str(tmp_path)), silent
 
 
 def test_the_archiving_ends_with_a_supervisor_that_is_killed(stranded):
-    setup, store = stranded
+    setup, gateway = stranded
     with subprocess.Popen([sys.executable, "-c", LEAVING], stdin=subprocess.PIPE) as supervisor:
         supervisor.stdin.write(msgspec.json.encode(replace(setup, until=time.monotonic() + 600)) + b"\n")
         supervisor.stdin.flush()
-        store.settimeout(120)
-        with store.accept()[0]:
+        gateway.settimeout(120)
+        with gateway.accept()[0]:
             [archiving] = psutil.Process(supervisor.pid).children()
             archiving.suspend()  # or it would give up by itself in the end
             try:

@@ -24,6 +24,7 @@ from kinmul.errors import Corrupt, Refused, Unavailable
 from kinmul.integrity import bucket, claims, marks
 from kinmul.ledger import dump
 from kinmul.ledger.records.cohorts import PackedLabels
+from kinmul.ledger.records.garbage import live_prefixes
 from kinmul.ledger.records.ownership import JobProgress
 from kinmul.ops import doctor
 from kinmul.ops.backup import transfer
@@ -39,6 +40,7 @@ from kinmul.worker.segments.tile_files import TileFiles
 from tests.ledger.conftest import server  # noqa: F401 (a fixture)
 from tests.ledger.desk import Desk, Server, verified
 from tests.ledger.test_own_postgresql import Database
+from tests.store import permitted
 from tests.store.rig import Stores
 
 CHUNK = bytes(80)
@@ -398,19 +400,33 @@ async def test_no_tile_is_archived_to_or_missed_in_the_others_bucket(sites: list
 async def test_a_worker_that_stops_archives_only_to_its_own_clusters_bucket(
     sites: list[Site], tmp_path: Path, by: str
 ):
-    async def stop(config: Config) -> bool:
-        if by == "the worker":
-            await Copier(TileFiles(tmp_path / "tiles", 1000), Store(config)).copy_all(60)
-        else:
-            await last_tiles.archive(config, [tmp_path / "tiles"], until=time.monotonic() + 60, stalled_s=60)
-        return await site.store.has(keys.table_tile("j-1", digest))
+    async def stop() -> bool:
+        async with permitted.gateway(site.config, database=site.desk.ledger._requests) as gateway:
+            if by == "the worker":
+                await Copier(TileFiles(tmp_path / "tiles", 1000), gateway.worker()).copy_all(60)
+            else:
+                until = time.monotonic() + 60
+                await last_tiles.archive(gateway.pool, [tmp_path / "tiles"], until=until, stalled_s=60)
+        return await site.store.has(keys.table_tile(job, digest))
 
     site, digest = sites[0], chunks.digest(CHUNK)
-    await TileFiles(tmp_path / "tiles", 1000).put("j-1", digest, CHUNK)
-    await site.store.put(keys.LEDGERS + "one", b"?")  # as earlier versions leave it
-    await claims.claim(site.store, "one")
-    assert not await stop(msgspec.structs.replace(site.bucket_of, cluster_id="another"))
-    assert await stop(msgspec.structs.replace(site.bucket_of, cluster_id=site.store.cluster_id))
+    job = await site.unarchived_table()
+    await TileFiles(tmp_path / "tiles", 1000).put(job, digest, CHUNK)
+    await claims.claim(site.store, "another")
+    assert not await stop()
+    await claims.claim(site.store, (await site.desk.ledger.identity()).name)
+    assert await stop()
+
+
+async def test_a_worker_may_write_under_a_table_or_cohort_until_it_is_garbage(sites: list[Site]):
+    site, database = sites[0], sites[0].desk.ledger._requests
+    job, cohort = await site.unarchived_table(), await site.upload()
+    live = {f"tables/{job}", f"cohorts/{cohort}"}
+    asked = live | {f"tables/{cohort}", f"cohorts/{job}", f"tables/{job}_attempt", f"staging/{cohort}"}
+    assert await live_prefixes(database, asked) == live
+    await site.desk.ledger.jobs.delete("ann", job)
+    await site.delete(cohort)
+    assert not await live_prefixes(database, asked)
 
 
 async def test_a_tile_that_a_worker_puts_into_the_former_store_is_not_archived(sites: list[Site]):

@@ -19,6 +19,7 @@ from tests.buckets import minio as rig
 from tests.buckets.mock import config_for
 from tests.client.support import run
 from tests.cluster import running
+from tests.store import permitted
 from tests.store.signed import download_urls, upload_urls
 from tests.waiting import wait_until
 
@@ -184,3 +185,9 @@ async def test_virtual_hosted_requests_and_urls_are_signed_rightly(minio):
     with httpx.Client(proxy=minio.url, trust_env=False, timeout=60) as http:
         http.put(put, content=b"four").raise_for_status()
         assert http.get(get).content == await store.get(key) == b"four"
+
+
+async def test_a_worker_archives_with_permits_that_change_no_object(minio):
+    config = config_of(minio.bucket())
+    await permitted.check_a_worker_can_archive_and_mend(config)
+    await permitted.check_a_permit_changes_no_object(config)

@@ -22,6 +22,7 @@ from tests.ceph.rig import Ceph
 from tests.client.support import run
 from tests.cluster import Cluster, running, wait_until
 from tests.matrices import cohort, product
+from tests.store import permitted
 from tests.store.signed import download_urls, upload_urls
 
 STAGED = keys.staged("mine", 0)
@@ -210,3 +211,9 @@ def test_a_bucket_at_its_quota_refuses_writes_and_still_serves_tables(ceph: Ceph
     finally:
         ceph.admin("quota", "disable", bucket)
     client.upload(cohort(30, 20, 2))
+
+
+async def test_a_worker_archives_with_permits_that_change_no_object(ceph: Ceph):
+    config = configured(ceph.new_bucket(guarded=False))
+    await permitted.check_a_worker_can_archive_and_mend(config)
+    await permitted.check_a_permit_changes_no_object(config)

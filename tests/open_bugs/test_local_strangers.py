@@ -11,11 +11,9 @@ import pytest
 from psycopg.conninfo import make_conninfo
 
 from kinmul.ledger import connect
-from kinmul.store.client import Store
 from tests.cluster import tree
 from tests.open_bugs.marker import BugShows, open_bug
 from tests.ops.ledgers import configuration, running
-from tests.store.rig import Stores, fill
 
 
 @pytest.fixture
@@ -53,12 +51,3 @@ def test_a_relay_to_the_ledger_reads_no_statement(ledgers):
             connection.execute("SELECT 'PATIENT-7'")
     if b"PATIENT-7" in heard:
         raise BugShows
-
-
-@open_bug("N1202")
-async def test_a_workers_key_deletes_nobodys_objects(tmp_path):
-    with Stores.of(tmp_path, 1) as stores:
-        [key] = await fill(Store(stores.config), "anns", 1)
-        await Store(stores.config.for_pool()).delete([key])
-        if not await Store(stores.config).keys("tables/"):
-            raise BugShows

@@ -7,8 +7,10 @@ import socket
 import psutil
 import pytest
 
+from kinmul.config import load
 from kinmul.ledger.connect import short_connection
 from kinmul.ledger.records import members
+from kinmul.ops import configure, doctor
 from kinmul.ops.nodes.ray_node import Drivers
 from kinmul.supervision import ports
 from kinmul.supervision.children import alive
@@ -246,6 +248,22 @@ def test_the_head_shows_no_metrics_of_rays_to_strangers(cluster):
     head = cluster.config.nodes_of("head")[0]
     assert not ports.listens(head.host, head.port + 3)
     assert not any("monitor.py" in " ".join(command_line(each)) for each in cluster["head-0"].processes())
+
+
+def test_no_head_or_worker_has_the_stores_key_and_doctor_checks_the_store_without_it(cluster):
+    assert multiplies(cluster)
+    key, pool = cluster.config.secrets.store_secret_key, cluster.dir / "cluster.pool.toml"
+    nodes = cluster.workers + cluster.role("head")
+    files = [pool, *(file for node in nodes for file in node.dir.rglob("*") if file.is_file())]
+    known = of_those_left(lambda file: file.read_bytes(), files)
+    for node in nodes:
+        known += of_those_left(lambda each: str((each.cmdline(), each.environ())).encode(), node.processes())
+    assert sum(cluster.config.secrets.pool_key.encode() in each for each in known) > len(nodes)
+    assert not any(key.encode() in each for each in known)
+    findings = doctor.examine(load(pool), pool, None)
+    assert findings["store"] == findings["configuration"] == []
+    earlier = configure.with_settings(load(pool), [f"secrets.store_secret_key=k{key}"])
+    assert "withdraw it" in doctor.examine(earlier, pool, None)["configuration"][0]
 
 
 def test_logs_are_json_and_name_jobs_but_no_secret(cluster):

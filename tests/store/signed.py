@@ -4,13 +4,14 @@ from datetime import timedelta
 
 import obstore
 
+from kinmul.store.connection import connect
 from kinmul.store.signatures import Signer
 
 
 async def download_urls(store, keys, seconds):
     """For each key, one at every endpoint."""
     life = timedelta(seconds=seconds)
-    buckets = map(store._bucket, store._endpoints)
+    buckets = [connect(store._config, endpoint) for endpoint in store._endpoints]
     urls = [await obstore.sign_async(bucket, "GET", list(keys), life) for bucket in buckets]
     return [list(each) for each in zip(*urls, strict=True)]
 

@@ -23,10 +23,12 @@ from kinmul.bundled.ceph import reports
 from kinmul.config import PORTS
 from kinmul.errors import Unavailable
 from kinmul.net import certificates
+from kinmul.ops import configure
 from kinmul.store import keys
 from kinmul.store.client import Store
 from kinmul.supervision import credentials
 from tests.cluster import command_line, of_those_left, wait_until
+from tests.store import permitted
 from tests.store.rig import Stores, chunk, fill, unreadable
 from tests.store.signed import download_urls, upload_urls
 
@@ -278,6 +280,21 @@ def test_no_secret_is_in_a_command_line_a_log_or_a_file_that_others_can_read(sto
     assert [(directory / name).stat().st_mode & 0o077 for name in private] == [0, 0]
 
 
+@pytest.mark.parametrize("count", [1, 3], ids=["folder", "ceph"])
+async def test_a_changed_key_replaces_the_former_one_and_ends_its_urls(tmp_path: Path, count: int) -> None:
+    stores = Stores.of(tmp_path, count)
+    with stores:
+        await Store(stores.config).put(KEY, SECRET)
+        [former] = await download_urls(Store(stores.config), [KEY], 3600)
+        stores.kill(*stores.names)
+        stores.config = configure.with_settings(stores.config, ["secrets.store_secret_key=another"])
+        stores.start(*stores.names)
+        for url in stores.config.store_urls:
+            assert await Store(stores.config, endpoints=[url]).get(KEY) == SECRET
+        with httpx.Client(verify=stores.trust, trust_env=False, timeout=60) as http:
+            assert {http.get(url).status_code for url in former} == {403}
+
+
 async def test_replicas_catch_up_over_tls_and_clients_trust_only_their_authority(tmp_path: Path) -> None:
     stores = Stores.of(tmp_path, 3)
     stores.config = msgspec.structs.replace(stores.config, tls=certificates.new_authority("test", []))
@@ -292,3 +309,8 @@ async def test_replicas_catch_up_over_tls_and_clients_trust_only_their_authority
         misled = msgspec.structs.replace(stores.config, tls=certificates.new_authority("other", []))
         with pytest.raises(Unavailable):
             await Store(misled, deadline_s=1).get(next(iter(objects)))
+
+
+async def test_a_worker_archives_with_permits_that_change_no_object(stores: Stores):
+    await permitted.check_a_worker_can_archive_and_mend(stores.config)
+    await permitted.check_a_permit_changes_no_object(stores.config)

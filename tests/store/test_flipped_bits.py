@@ -26,13 +26,8 @@ def _spoilt(key, data):
             address = numpy.frombuffer(data, numpy.uint8).ctypes.data + len(data) - 1
             ctypes.c_uint8.from_address(address).value ^= 1
     return data
-
-
-async def _write(bucket, key, data, mode):
-    return await _send(bucket, key, _spoilt(key, data) if len(data) > 1 else data, mode)
-
-
-async def _send("""
+"""
+_WRITE = "etag = await bucket.write(key, {}, mode)"
 
 
 @pytest.fixture(scope="module")
@@ -42,7 +37,10 @@ def flips(tmp_path_factory: pytest.TempPathFactory) -> Path:
 
 @pytest.fixture(scope="module")
 def cluster(flips: Path) -> Iterator[Cluster]:
-    env = Mutant("store/client.py", "async def _write(", _FAULT, "").install(flips)
+    spoilt = _WRITE.format("_spoilt(key, data) if len(data) > 1 else data")
+    env = Mutant("store/client.py", _WRITE.format("data"), spoilt, "").install(flips)
+    with (flips / "kinmul/store/client.py").open("a") as module:
+        module.write(_FAULT)
     with running(workers=2, env={**env, "FLIPS": str(flips)}) as started:
         yield started
 

@@ -210,7 +210,8 @@ def doctor(
     else:
         for check, problems in findings.items():
             print(f"{'BAD' if problems else 'ok':4}{check}", *problems, sep="\n      ")
-    if unverified := without_checksums(config):  # most disks are so, and it is a stated limit and no fault
+    unverified = without_checksums(config) if config.secrets.admin_token else []
+    if unverified:  # most disks are so, and it is a stated limit and no fault
         remark(
             f"Note: {'; '.join(unverified)}. If a disk turns a block of the ledger to zeros without an "
             "error, kinmul may notice that only after some minutes. ZFS, Btrfs or dm-integrity prevents it."

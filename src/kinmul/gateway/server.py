@@ -1,4 +1,4 @@
-"""A gateway's process, and the routes that its signed URLs open. `receiving.py` has that of uploads.
+"""A gateway's process, and its routes for readers. `receiving.py` has uploads, and `granting.py` workers.
 
 GET /tables/TABLE/segments/SEGMENT/tiles/TILE
     200 with the stored tile; 404 if it is missing, and 500 if it has rotted; 503 while it is out of reach.
@@ -19,6 +19,7 @@ from aiohttp import web
 from kinmul.config import Config, Node
 from kinmul.errors import Corrupt, Unavailable
 from kinmul.gateway import bundles
+from kinmul.gateway.granting import Grantor
 from kinmul.gateway.packing import Packer
 from kinmul.gateway.patience import PatientDatabase
 from kinmul.gateway.read_times import ReadTimes
@@ -54,7 +55,7 @@ async def serve(
     segments, intake = Segments(database), Intake(config, node, database)
     reader = Reader(config, segments, store)
     await (gateway := Gateway(Signer(config, node_start), segments, reader, intake)).listen(
-        config, node, port
+        config, node, port, Grantor(config, database, store)
     )
     if is_first:
         await Packer(reader, store).listen(folder)
@@ -74,14 +75,16 @@ class Gateway:
         self._receiver = Receiver(signer, intake, self._listener)
         self._turns: dict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(AT_ONCE_PER_USER))
 
-    async def listen(self, config: Config, node: Node, port: socket.socket) -> None:
+    async def listen(self, config: Config, node: Node, port: socket.socket, grantor: Grantor) -> None:
         app = web.Application()
         app.router.add_get(r"/tables/{table}/segments/{segment}/tiles/{tile}", self._serve, allow_head=False)
         app.add_routes(self._receiver.routes())
         app.add_routes(web.get(route, self._serve, allow_head=False) for route in bundles.ROUTES)
+        app.add_routes(grantor.routes(self._listener))
         app.router.add_route("*", "/{path:.*}", _forbid)
         await (runner := http.app_runner(app)).setup()
         assert runner.server
+        self._listener.optional_tls = tls.pool_context(config, server=True)  # workers always use TLS
         self._listener.accept(port, runner.server, tls.api_context(config, node.host))
 
     async def _serve(self, request: web.Request) -> web.StreamResponse:

@@ -11,11 +11,9 @@ import contextlib
 from collections.abc import Collection
 
 from kinmul.data.chunks import digest
-from kinmul.errors import Corrupt, Refused, Unavailable
-from kinmul.store.client import Store
-from kinmul.store.keys import DATA, LEDGERS, RESTORES, digest_of, prefix_of
-
-_UNNAMED = b"?"
+from kinmul.errors import Corrupt, Unavailable
+from kinmul.store.client import Missing, Store
+from kinmul.store.keys import DATA, LEDGERS, OWN_MARKER, RESTORES, digest_of, prefix_of
 
 
 class ForeignBucket(Unavailable):
@@ -23,17 +21,19 @@ class ForeignBucket(Unavailable):
 
 
 async def claim(store: Store, ledger: str) -> None:
-    """The marker names the ledger's cluster, for workers, which do not know the ledger."""
-    await _mark(store, LEDGERS + ledger, store.cluster_id.encode())
+    await _mark(store, LEDGERS + ledger)
 
 
-async def is_of_another_cluster(store: Store) -> bool:
-    """A worker must then store nothing unasked, since that cluster's ledger would never erase it."""
+async def is_of_another_ledger(store: Store) -> bool:
+    """Whether a worker's store lacks the marker of the ledger that gave it its permits.
+
+    The worker must then store nothing unasked, since the bucket's own ledger would never erase it.
+    """
     try:
-        owners = {bytes(await store.get(marker)) for marker in await store.keys(LEDGERS)}
-    except Corrupt:  # a marker that has rotted must not cost a tile
-        return False
-    return bool(owners) and owners.isdisjoint({_UNNAMED, store.cluster_id.encode()})
+        await store.get(OWN_MARKER)
+    except Corrupt as error:
+        return isinstance(error, Missing)  # a marker that has rotted must not cost a tile
+    return False
 
 
 async def note_restore(store: Store, snapshot: str) -> None:
@@ -78,13 +78,9 @@ async def require_own(store: Store, ledger: str, snapshots: Collection[str], *, 
         )
 
 
-async def _mark(store: Store, key: str, content: bytes = _UNNAMED) -> None:
+async def _mark(store: Store, key: str) -> None:
     """It reads first, since a full store refuses every write."""
     try:
-        found = await store.get(key)
+        await store.get(key)
     except Corrupt:
-        await store.put(key, content)
-        return
-    if found != content:
-        with contextlib.suppress(Refused):
-            await store.put(key, content)
+        await store.put(key, b"?")

@@ -13,7 +13,7 @@ import os
 from collections import defaultdict
 from collections.abc import Callable, Mapping
 from http import HTTPStatus
-from typing import cast
+from typing import Any, cast
 
 import pyqwest
 
@@ -28,7 +28,15 @@ os.environ.setdefault("TOKIO_WORKER_THREADS", "2")
 # at its own address. That is enough, since the pool's authority signs for no stranger.
 _ANY_NODE = "localhost"
 _MOST_RESERVED = 64 << 20  # for a reply, on the word of its header
-_FAILURES = OSError, ValueError, pyqwest.ReadError, pyqwest.WriteError, pyqwest.RemoteProtocolError
+FAILURES = OSError, ValueError, pyqwest.ReadError, pyqwest.WriteError, pyqwest.RemoteProtocolError
+# Options for a transport that does nothing by itself.
+PLAIN_HTTP: Mapping[str, Any] = {
+    "use_system_dns": True,  # which has nothing to set up
+    "http_version": pyqwest.HTTPVersion.HTTP1,
+    "connect_timeout": None,
+    "follow_redirects": False,
+    **dict.fromkeys(("enable_gzip", "enable_brotli", "enable_zstd", "enable_otel"), False),
+}
 
 
 class BulkClient:
@@ -85,7 +93,7 @@ class BulkClient:
                 return http.Reply(
                     response.status, whole.getvalue(), cast(Mapping[str, str], response.headers)
                 )
-        except _FAILURES as error:
+        except FAILURES as error:
             cause = str(error).rpartition("): ")[2]  # without the URL, whose host would mislead
             raise Unreachable(cause or type(error).__name__) from error
 
@@ -101,16 +109,9 @@ class BulkClient:
                 tls_cert=own.certificate.encode() if own else None,
                 tls_key=own.key.encode() if own else None,
                 dns_overrides={_ANY_NODE: [host]},
-                use_system_dns=True,  # which is never asked, and has nothing to set up
                 proxy=pyqwest.Proxy("http://unused.invalid", no_proxy=_ANY_NODE),  # in place of HTTPS_PROXY
-                http_version=pyqwest.HTTPVersion.HTTP1,
-                connect_timeout=None,
                 pool_idle_timeout=None,  # the server closes them, so a frozen one is sent nothing more
                 pool_max_idle_per_host=http.MAX_ASKING,
-                follow_redirects=False,
-                enable_gzip=False,
-                enable_brotli=False,
-                enable_zstd=False,
-                enable_otel=False,
+                **PLAIN_HTTP,
             )
         return self._transports[host]

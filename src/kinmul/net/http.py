@@ -45,6 +45,11 @@ def signature(key: str, method: str, target: str) -> str:
     return "HMAC " + hmac.digest(key.encode(), f"{method} {target}".encode(errors="replace"), "sha256").hex()
 
 
+def is_signed(key: str, request: web.Request) -> bool:
+    offered = request.headers.get("Authorization", "").encode(errors="replace")
+    return hmac.compare_digest(offered, signature(key, request.method, request.raw_path).encode())
+
+
 def app_runner(app: web.Application) -> web.AppRunner:
     return web.AppRunner(
         app, access_log=None, handler_cancellation=True, keepalive_timeout=2 * IDLE_S, shutdown_timeout=0.1
@@ -83,8 +88,7 @@ class HttpServer:
 
     @web.middleware
     async def _authenticate(self, request: web.Request, handler: typedefs.Handler) -> web.StreamResponse:
-        offered = request.headers.get("Authorization", "").encode(errors="replace")
-        if not hmac.compare_digest(offered, signature(self._key, request.method, request.raw_path).encode()):
+        if not is_signed(self._key, request):
             return web.Response(status=HTTPStatus.UNAUTHORIZED)
         if not (request.secure or request.path.startswith(self._plain)):
             return web.Response(status=HTTPStatus.FORBIDDEN)

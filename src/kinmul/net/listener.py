@@ -37,7 +37,7 @@ class Listener:
 
     def __init__(self, optional_tls: ssl.SSLContext | None = None) -> None:
         """On a port without TLS, `optional_tls` serves the callers that begin with a handshake."""
-        self._optional_tls = optional_tls
+        self.optional_tls = optional_tls
         self._anonymous: dict[tuple[Any, ...], tuple[socket.socket, float]] = {}  # by peer, oldest first
         self._idle: defaultdict[str, dict[tuple[Any, ...], socket.socket]] = defaultdict(dict)  # by user too
         self._busy: Counter[str] = Counter()
@@ -139,10 +139,10 @@ class Listener:
     ) -> None:
         try:
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            if self._optional_tls and not tls:
+            if self.optional_tls and not tls:
                 await _readable(connection)
                 first = connection.recv(1, socket.MSG_PEEK | socket.MSG_DONTWAIT)
-                tls = self._optional_tls if first == _TLS_HANDSHAKE else None
+                tls = self.optional_tls if first == _TLS_HANDSHAKE else None
         except OSError:
             connection.close()
             return

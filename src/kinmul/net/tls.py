@@ -30,6 +30,16 @@ def pool_context(config: Config, *, server: bool = False) -> PoolContext:
     return _mutual(ssl.PROTOCOL_TLS_SERVER if server else ssl.PROTOCOL_TLS_CLIENT, for_ray(config))
 
 
+def gateway_trust(config: Config) -> PoolContext:
+    """For a worker's calls to the gateways. One without a certificate of its own shows the pool's."""
+    if config.tls is None:
+        return pool_context(config)
+    trust = PoolContext(ssl.PROTOCOL_TLS_CLIENT)
+    trust.load_default_certs()  # it may show the operator's own
+    trust.load_verify_locations(cadata=config.tls.authority)
+    return trust
+
+
 def api_context(config: Config, host: str) -> ssl.SSLContext | None:
     """For the API and the gateway of the node at `host`. Callers show a token instead of a certificate.
 

@@ -38,7 +38,9 @@ from kinmul.ops.nodes.ray_node import Drivers, self_certified
 from kinmul.protocol.tasks import PROTOCOL
 from kinmul.store import durability as store_durability
 from kinmul.store import short_loop
-from kinmul.store.client import Store
+from kinmul.store.client import PROBE, Store
+from kinmul.store.permits import ASK_S, Permits
+from kinmul.store.signed import SignedStore
 from kinmul.supervision import ports
 
 CLOCK_SKEW_S = 30
@@ -70,6 +72,9 @@ def examine(config: Config, path: Path, directory: Path | None) -> dict[str, lis
         "clocks": lambda: _clocks(config),
         "this machine": lambda: _machine(config, directory),
     }
+    if not config.secrets.admin_token:  # the pool's file, with which only these can be checked
+        checks = {name: checks[name] for name in ("configuration", "this machine")}
+        checks["store"] = lambda: short_loop.run(_store_for_a_worker(config))
 
     def problems(name: str) -> list[str]:
         try:
@@ -84,6 +89,8 @@ def examine(config: Config, path: Path, directory: Path | None) -> dict[str, lis
 def _configuration(config: Config, path: Path) -> Iterator[str]:
     if path.stat().st_mode & stat.S_IRWXO:
         yield f"anyone on this machine may read {path} and so every cohort; run `chmod o= {path}`"
+    if config.gives_workers_the_key:
+        yield f"{path} still gives workers the store's key; docs/security.md says how to withdraw it"
     loopback: dict[str, bool] = {}
     for host in {node.host for node in config.nodes}:
         try:
@@ -95,7 +102,7 @@ def _configuration(config: Config, path: Path) -> Iterator[str]:
             yield f"{host} means loopback here, which other machines cannot reach; correct /etc/hosts"
         if not config.tls:
             yield "genotypes and tokens cross the network in the clear; `kinmul init` without --no-tls"
-    if config.tls:
+    if config.tls and config.tls.certificate:
         end = x509.load_pem_x509_certificate(config.tls.certificate.encode()).not_valid_after_utc
         if end - datetime.datetime.now(datetime.UTC) < datetime.timedelta(days=60):
             yield f"the cluster's certificate ends on {end:%F}; docs/security.md says how to replace it"
@@ -157,6 +164,12 @@ def _bucket(config: Config) -> list[str]:
         return [agreement.in_full(config, error)]
     except marks.Unwitnessed as error:
         return [f"{error}. If they are gone for good, run `kinmul accept-loss`; see docs/old-disks.md"]
+    return []
+
+
+async def _store_for_a_worker(config: Config) -> list[str]:
+    async with contextlib.aclosing(Permits(config, [])) as permits:
+        await SignedStore(config.for_pool(), permits, deadline_s=2 * ASK_S).put(PROBE, b"?")
     return []
 
 

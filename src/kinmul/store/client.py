@@ -54,11 +54,10 @@ LAST_TRY_SHARE = 1 / 3  # of the deadline, for an object that could not be read 
 # miss a given one of the bundled Ceph's 32 placement groups with a chance of (31/32)^128, which is 2%.
 LOOKUPS, LOOKUPS_S = 128, 5.0
 GIVEN_UP_S = 30.0  # for which an input chunk is not tried again, so that its job hears the same from all
-_PROBE = f"{PROBES}health"
+PROBE = f"{PROBES}health"
 _STATUS = re.compile(r"status code: (\d{3}) ")
 # MinIO answers 503 SlowDownRead if it has too few sound parts of an object. Throttling is SlowDown.
-_BROKEN = ("<Code>InternalError<", "500 Internal Server Error", "IncompleteBody", "<Code>SlowDownRead<")
-_TOO_SHORT = ("InvalidRange", "Range Not Satisfiable")
+_BROKEN = ("<Code>InternalError<", "IncompleteBody", "<Code>SlowDownRead<")
 
 
 class Missing(Corrupt):
@@ -88,16 +87,52 @@ class Denied(Refused):
         super().__init__("unauthorized", f"the store denied the upload (AccessDenied); {advice}")
 
 
-class _Broken(TryAgain):
+class Broken(TryAgain):
     """The endpoint tried to send the object and failed: it reported an error, or cut the body short."""
 
 
-class _Exists(TryAgain):
+class Exists(TryAgain):
     """A write that was to create an object has found one there."""
 
 
-class _NotNow(TryAgain):
+class NotNow(TryAgain):
     """The endpoint declined the request, as when it throttles a prefix. The object may well be sound."""
+
+
+class _TooShort(TryAgain):
+    """The object ends before the bytes that were asked for."""
+
+
+class Bucket:
+    """Single requests to one endpoint, signed with the store's key. Each raises what `failure` returns."""
+
+    def __init__(self, s3: S3Store) -> None:
+        self.s3 = s3
+
+    async def download(self, attempt: Attempt, key: str, size: int | None = None) -> bytes:
+        with _translating(key):
+            response = await obstore.get_async(self.s3, key)
+            require_size(key, response.meta["size"], size)
+            parts = []
+            async for part in response.stream(MIB // 4):
+                parts.append(part)
+                attempt.progress()
+            return b"".join(parts)
+
+    async def part(self, key: str, start: int, end: int) -> bytes:
+        with _translating(key):
+            return bytes(await obstore.get_range_async(self.s3, key, start=start, end=end))
+
+    async def write(self, key: str, data: Data, mode: Mode) -> str | None:
+        """Returns the object's ETag."""
+        try:
+            return (await obstore.put_async(self.s3, key, data, mode=mode, use_multipart=False))["e_tag"]
+        except AlreadyExistsError:
+            raise Exists(f"{key} was being written by another") from None  # the next attempt reads it
+        except BaseError as error:
+            if mode == "overwrite" or "501 Not Implemented" not in str(error):
+                raise
+            return await self.write(key, data, "overwrite")  # this S3 has no conditional writes
 
 
 class Store:
@@ -148,9 +183,9 @@ class Store:
         """
         sent, sending = False, 0
 
-        async def write(bucket: S3Store, attempt: Attempt) -> None:
+        async def write(bucket: Bucket, attempt: Attempt) -> None:
             if checksum and not sent and self._obeys_conditions:
-                with contextlib.suppress(_Exists):
+                with contextlib.suppress(Exists):
                     await send(bucket, attempt, "create")
                     return
             if mode := await _write_mode(bucket, attempt, key, data, check=check):
@@ -158,7 +193,7 @@ class Store:
             elif self._may_be_seaweed:
                 await _restore_folder(bucket, key)
 
-        async def send(bucket: S3Store, attempt: Attempt, mode: Mode) -> None:
+        async def send(bucket: Bucket, attempt: Attempt, mode: Mode) -> None:
             nonlocal sent, sending
             slow = time.monotonic() - attempt.began > attempt.hedge_delay_s
             while slow and sending:  # this endpoint is slow too, so wait for the attempt that is sending
@@ -166,9 +201,9 @@ class Store:
             sending += 1
             try:
                 if sent or self._writes.failed_at(attempt.endpoint):  # one byte shows if writes work again
-                    await obstore.put_async(bucket, _PROBE, b"?")
+                    await bucket.write(PROBE, b"?", "overwrite")
                 sent, self.bytes_sent = True, self.bytes_sent + len(data)
-                etag = await _write(bucket, key, data, mode)
+                etag = await bucket.write(key, data, mode)
             finally:
                 sending -= 1
             if check and not await _arrived(bucket, attempt, key, data, etag, checksum):
@@ -187,13 +222,11 @@ class Store:
     async def get_range(self, key: str, start: int, end: int) -> bytes:
         """These bytes of an object, or fewer if it is too short. The caller checks them."""
 
-        async def read(bucket: S3Store, _: Attempt) -> bytes:
+        async def read(bucket: Bucket, _: Attempt) -> bytes:
             try:
-                return bytes(await obstore.get_range_async(bucket, key, start=start, end=end))
-            except BaseError as error:
-                if any(sign in str(error) for sign in (*_BROKEN, *_TOO_SHORT)):
-                    raise Mismatch(key) from error
-                raise
+                return await bucket.part(key, start, end)
+            except (Broken, _TooShort) as error:
+                raise Mismatch(key) from error
 
         with contextlib.suppress(Mismatch):
             return await self._call(self._reads, key, read)
@@ -204,10 +237,10 @@ class Store:
     async def has(self, key: str) -> bool:
         """Whether the first byte of an object can be read. A HEAD would succeed on its name alone."""
 
-        async def look(bucket: S3Store, _: Attempt) -> bool:
+        async def look(bucket: Bucket, _: Attempt) -> bool:
             for place in places_of(key):
-                with contextlib.suppress(Missing, _Broken), _translating(place):
-                    await obstore.get_range_async(bucket, place, start=0, end=1)
+                with contextlib.suppress(Missing, Broken):
+                    await bucket.part(place, 0, 1)
                     return True
             return False
 
@@ -232,9 +265,9 @@ class Store:
         return await _from_any_place(key, read)
 
     async def keys(self, prefix: str) -> list[str]:
-        async def listing(bucket: S3Store, attempt: Attempt) -> list[str]:
+        async def listing(bucket: Bucket, attempt: Attempt) -> list[str]:
             found: list[str] = []
-            async for page in obstore.list(bucket, prefix, chunk_size=1000):
+            async for page in obstore.list(bucket.s3, prefix, chunk_size=1000):
                 found += (entry["path"] for entry in page)
                 attempt.progress(postpone_backup=True)
             return sorted(found)
@@ -244,8 +277,8 @@ class Store:
     async def page(self, prefix: str, after: str, limit: int) -> list[str]:
         """The keys that follow `after`. There are fewer than `limit` only at the end."""
 
-        async def listing(bucket: S3Store, _: Attempt) -> list[str]:
-            async for page in obstore.list(bucket, prefix, offset=after or None, chunk_size=limit):
+        async def listing(bucket: Bucket, _: Attempt) -> list[str]:
+            async for page in obstore.list(bucket.s3, prefix, offset=after or None, chunk_size=limit):
                 return [entry["path"] for entry in page]
             return []
 
@@ -254,8 +287,8 @@ class Store:
     async def delete(self, keys: Sequence[str]) -> None:
         """None of the keys may ever be written again."""
 
-        async def delete(bucket: S3Store, _: Attempt) -> None:
-            await obstore.delete_async(bucket, list(keys))
+        async def delete(bucket: Bucket, _: Attempt) -> None:
+            await obstore.delete_async(bucket.s3, list(keys))
 
         await self._call(self._listings, keys[0], delete)
 
@@ -264,33 +297,37 @@ class Store:
         if not prefix.strip("/"):
             raise ValueError("an empty prefix would delete the whole store")
 
-        async def delete(bucket: S3Store, attempt: Attempt) -> None:
-            async for page in obstore.list(bucket, prefix, chunk_size=DELETE_BATCH):
+        async def delete(bucket: Bucket, attempt: Attempt) -> None:
+            async for page in obstore.list(bucket.s3, prefix, chunk_size=DELETE_BATCH):
                 if permit:
                     await permit()
                     attempt.progress(postpone_backup=True)  # it may have had to ask the store too
-                await obstore.delete_async(bucket, [entry["path"] for entry in page])
+                await obstore.delete_async(bucket.s3, [entry["path"] for entry in page])
                 attempt.progress(postpone_backup=True)
-            await obstore.delete_async(bucket, [prefix.rstrip("/")])  # some stores list an empty folder
+            await obstore.delete_async(bucket.s3, [prefix.rstrip("/")])  # some stores list an empty folder
 
         await self._call(self._listings, prefix, delete)
 
-    def _bucket(self, endpoint: str) -> S3Store:
+    async def _bucket(self, endpoint: str) -> Bucket:
         """The connections to one endpoint. They are made anew when the keys have been renewed."""
-        return self._connect(endpoint, credentials.current(self._config))
+        await credentials.ready(self._config)
+        return Bucket(self._connect(endpoint, credentials.current(self._config)))
+
+    def _afresh(self, deadline_s: float) -> "Store":
+        """The same store, over new connections."""
+        return Store(self._config, deadline_s=deadline_s, endpoints=self._endpoints)
 
     async def _call(
         self,
         policy: Policy,
         key: str,
-        operation: Callable[[S3Store, Attempt], Awaitable[T]],
+        operation: Callable[[Bucket, Attempt], Awaitable[T]],
         extra_s: float = 0,
     ) -> T:
         async def send(attempt: Attempt) -> T:
-            await credentials.ready(self._config)
             try:
                 with _translating(key):
-                    return await operation(self._bucket(attempt.endpoint), attempt)
+                    return await operation(await self._bucket(attempt.endpoint), attempt)
             except TryAgain as error:
                 if self._for_uploads and "HTTP 403 AccessDenied" in str(error):
                     raise Denied from error
@@ -312,12 +349,12 @@ class Store:
         failures: set[type[TryAgain]] = set()
         evidence = _Evidence(self._endpoints, self.serves_others)
 
-        async def read(bucket: S3Store, attempt: Attempt) -> bytes:
+        async def read(bucket: Bucket, attempt: Attempt) -> bytes:
             try:
                 return await self._read(bucket, attempt, key, digest, size)
             except TryAgain as error:
                 failures.add(type(error))
-                is_broken_tile = isinstance(error, _Broken) and _is_tile(key)
+                is_broken_tile = isinstance(error, Broken) and _is_tile(key)
                 if is_broken_tile and await evidence.blames_object(attempt.endpoint):
                     raise GivenUp(f"the store cannot read {key}, though it serves other objects") from error
                 raise
@@ -326,11 +363,9 @@ class Store:
             try:
                 return await self._call(self._reads, key, read)
             except Unavailable:
-                if self._is_folder or not digest_of(key) or _NotNow in failures:
+                if self._is_folder or not digest_of(key) or NotNow in failures:
                     raise
-                fresh = Store(
-                    self._config, deadline_s=LAST_TRY_SHARE * self._deadline_s, endpoints=self._endpoints
-                )
+                fresh = self._afresh(LAST_TRY_SHARE * self._deadline_s)
                 if not await fresh.serves_others():
                     raise
             failures.clear()
@@ -340,7 +375,7 @@ class Store:
                 # Ceph holds the writes of an unfound object as it holds the reads. So a tile on which the
                 # store is silent is not given up: it could not be replaced, and the attempts would fill the
                 # gateways.
-                is_at_fault = _NotNow not in failures and (_Broken in failures or _is_input(key))
+                is_at_fault = NotNow not in failures and (Broken in failures or _is_input(key))
                 if not (is_at_fault and await fresh.serves_others()):
                     raise
             if _is_input(key):  # a tile may be written again at any moment
@@ -355,22 +390,22 @@ class Store:
                 with contextlib.suppress(Missing):
                     await self.get(key)
 
-        keys = iter([_PROBE, *(f"{PROBES}{secrets.token_hex(8)}" for _ in range(LOOKUPS))])
+        keys = iter([PROBE, *(f"{PROBES}{secrets.token_hex(8)}" for _ in range(LOOKUPS))])
         try:
             async with asyncio.timeout(LOOKUPS_S):
                 with contextlib.suppress(Refused):  # a full store can still read
-                    await self.put(_PROBE, b"?")
+                    await self.put(PROBE, b"?")
                 ends = await asyncio.gather(*(look_up(keys) for _ in range(8)), return_exceptions=True)
         except (TimeoutError, Unavailable):
             return False
         return not any(ends)
 
     async def _read(
-        self, bucket: S3Store, attempt: Attempt, key: str, digest: str | None = None, size: int | None = None
+        self, bucket: Bucket, attempt: Attempt, key: str, digest: str | None = None, size: int | None = None
     ) -> bytes:
         try:
-            data = await _download(bucket, attempt, key, size)
-        except _Broken:
+            data = await bucket.download(attempt, key, size)
+        except Broken:
             if not self._is_folder:
                 raise  # a replica may be away, and a replicated store repairs its own objects
             data = await _read_again(bucket, attempt, key, size)
@@ -424,16 +459,16 @@ async def again_if_changed(read_and_put: Callable[[], Awaitable[T]]) -> T:
     return await read_and_put()
 
 
-async def _write_mode(bucket: S3Store, attempt: Attempt, key: str, data: Data, *, check: bool) -> Mode | None:
+async def _write_mode(bucket: Bucket, attempt: Attempt, key: str, data: Data, *, check: bool) -> Mode | None:
     """None if what is stored should stay. Only bytes that match the key's digest may replace others."""
     if not (digest := digest_of(key)):
         return "overwrite"
     try:
-        if holds(key, await _download(bucket, attempt, key), digest):
+        if holds(key, await bucket.download(attempt, key), digest):
             return None
     except Missing:
         return "create"
-    except _Broken:  # it may have rotted
+    except Broken:  # it may have rotted
         return "overwrite" if holds(key, data, digest) else "create"
     if holds(key, data, digest):
         return "overwrite"
@@ -442,19 +477,7 @@ async def _write_mode(bucket: S3Store, attempt: Attempt, key: str, data: Data, *
     return None
 
 
-async def _write(bucket: S3Store, key: str, data: Data, mode: Mode) -> str | None:
-    """Returns the object's ETag."""
-    try:
-        return (await obstore.put_async(bucket, key, data, mode=mode, use_multipart=False))["e_tag"]
-    except AlreadyExistsError:
-        raise _Exists(f"{key} was being written by another") from None  # the next attempt reads it
-    except BaseError as error:
-        if mode == "overwrite" or "501 Not Implemented" not in str(error):
-            raise
-        return await _write(bucket, key, data, "overwrite")  # this S3 has no conditional writes
-
-
-async def _restore_folder(bucket: S3Store, key: str) -> None:
+async def _restore_folder(bucket: Bucket, key: str) -> None:
     """Makes sure that an object which was written is also listed.
 
     SeaweedFS records an object before its folder. If it is killed in between, the object can be read but is
@@ -464,19 +487,19 @@ async def _restore_folder(bucket: S3Store, key: str) -> None:
     folder = key.rpartition("/")[0]
 
     async def is_listed() -> bool:
-        return bool(await anext(aiter(obstore.list(bucket, f"{folder}/", chunk_size=1)), None))
+        return bool(await anext(aiter(obstore.list(bucket.s3, f"{folder}/", chunk_size=1)), None))
 
     if not folder or await is_listed():
         return
-    await obstore.put_async(bucket, marker := f"{folder}/{secrets.token_hex(8)}", b"?")
+    await bucket.write(marker := f"{folder}/{secrets.token_hex(8)}", b"?", "overwrite")
     restored = await is_listed()
-    await obstore.delete_async(bucket, marker)
+    await obstore.delete_async(bucket.s3, marker)
     if not restored:
         raise TryAgain(f"the store has not recorded the folder of {key}")
 
 
 async def _arrived(
-    bucket: S3Store, attempt: Attempt, key: str, data: Data, etag: str | None, checksum: str
+    bucket: Bucket, attempt: Attempt, key: str, data: Data, etag: str | None, checksum: str
 ) -> bool:
     """Whether the store has `data`. Most answer a write with its MD5, and the folder with its XXH3.
 
@@ -487,12 +510,17 @@ async def _arrived(
     if checksum and (kind, given) == ("xxh3", checksum):
         return True
     same = given == await asyncio.to_thread(checksum_of if kind == "xxh3" else _md5, data)
-    same = same or await _download(bucket, attempt, key) == data
+    same = same or await bucket.download(attempt, key) == data
     if checksum and await asyncio.to_thread(checksum_of, data) == checksum:
         return same
     if (digest := digest_of(key)) and not await asyncio.to_thread(holds, key, data, digest):
         raise Changed(key)
     return same
+
+
+def require_size(key: str, found: int, most: int | None) -> None:
+    if most is not None and found > most:
+        raise Corrupt(f"{key} has {found:,} bytes, which is over {most:,}")
 
 
 def checksum_of(data: Data) -> str:
@@ -503,38 +531,47 @@ def _md5(data: Data) -> str:
     return hashlib.md5(data, usedforsecurity=False).hexdigest()
 
 
-async def _download(bucket: S3Store, attempt: Attempt, key: str, size: int | None = None) -> bytes:
-    with _translating(key):
-        response = await obstore.get_async(bucket, key)
-        if size is not None and response.meta["size"] > size:
-            raise Corrupt(f"{key} has {response.meta['size']:,} bytes, which is over {size:,}")
-        parts = []
-        async for part in response.stream(MIB // 4):
-            parts.append(part)
-            attempt.progress()
-        return b"".join(parts)
-
-
-async def _read_again(bucket: S3Store, attempt: Attempt, key: str, size: int | None) -> bytes:
+async def _read_again(bucket: Bucket, attempt: Attempt, key: str, size: int | None) -> bytes:
     """Tells a rotted object from a passing fault, for which a single node gives the same error.
 
     The object is at fault if it fails again while the node can write and read another, before and after.
     """
 
     async def prove_health() -> None:
-        with contextlib.suppress(Refused), _translating(_PROBE):  # a full store can still read
-            await obstore.put_async(bucket, _PROBE, b"?")
+        with contextlib.suppress(Refused), _translating(PROBE):  # a full store can still read
+            await bucket.write(PROBE, b"?", "overwrite")
         try:
-            await _download(bucket, attempt, _PROBE)
+            await bucket.download(attempt, PROBE)
         except Missing:
             raise TryAgain(f"{key} could not be read") from None
 
     await prove_health()
     try:
-        return await _download(bucket, attempt, key, size)
-    except _Broken as error:
+        return await bucket.download(attempt, key, size)
+    except Broken as error:
         await prove_health()
         raise Corrupt(f"the store cannot read its only copy of {key}") from error
+
+
+def failure(key: str, status: int, text: str) -> Exception:
+    """What a store's error means. `text` holds the body of its answer, and `status` is 0 if it gave none."""
+    summary = text.partition("\n")[0][:300]
+    if status == 404:
+        if "NoSuchBucket" in text:  # it says nothing about the object
+            return TryAgain("the bucket does not exist")
+        if s3_errors.code(text) != "NoSuchKey":  # nor does a proxy that has no route to the store
+            return NotNow(f"{key}: HTTP 404 without NoSuchKey, as from a proxy")
+        return Missing(f"the store does not hold {key}")
+    if s3_errors.is_full(status, text):
+        return s3_errors.no_room(key)
+    if 300 <= status < 500:
+        summary = f"{key}: {s3_errors.describe(status, text)}"
+    if status == 500 or any(sign in text for sign in _BROKEN):
+        return Broken(summary)
+    if status == 416 or "InvalidRange" in text:
+        return _TooShort(summary)
+    is_declined = 300 <= status < 500 or status == 503
+    return (NotNow if is_declined else TryAgain)(summary)
 
 
 @contextlib.contextmanager
@@ -543,22 +580,10 @@ def _translating(key: str) -> Iterator[None]:
     try:
         yield
     except FileNotFoundError as error:
-        if "NoSuchBucket" in str(error):  # it says nothing about the object
-            raise TryAgain("the bucket does not exist") from error
-        if s3_errors.code(str(error)) != "NoSuchKey":  # nor does a proxy that has no route to the store
-            raise _NotNow(f"{key}: HTTP 404 without NoSuchKey, as from a proxy") from error
-        raise Missing(f"the store does not hold {key}") from error
+        raise failure(key, 404, str(error)) from error
     except BaseError as error:
-        text, summary = str(error), str(error).partition("\n")[0][:300]
-        status = int(found[1]) if (found := _STATUS.search(text)) else 0
-        if s3_errors.is_full(status, text):
-            raise s3_errors.no_room(key) from error
-        if 300 <= status < 500:
-            summary = f"{key}: {s3_errors.describe(status, text)}"
-        if "kind: Connect" in text:
+        if "kind: Connect" in (text := str(error)):
             untrusted = "InvalidCertificate" in text
             raise Unreachable("its certificate is not trusted" if untrusted else "no connection") from error
-        if any(sign in text for sign in _BROKEN):
-            raise _Broken(summary) from error
-        is_declined = 300 <= status < 500 or status == 503
-        raise (_NotNow if is_declined else TryAgain)(summary) from error
+        status = int(found[1]) if (found := _STATUS.search(text)) else 0
+        raise failure(key, status, text) from error

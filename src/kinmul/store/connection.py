@@ -24,7 +24,7 @@ T = TypeVar("T")
 KEPT = 4
 PROBE_S = 10
 PROBE_URL_LIFE_S = 600  # as much as two clocks may differ
-_EVERY_HOST = "*,0.0.0.0/0,::/0"
+EVERY_HOST = "*,0.0.0.0/0,::/0"
 
 
 def connect(
@@ -42,9 +42,9 @@ def connect(
         "default_content_type": "application/octet-stream",
         # obstore obeys HTTP_PROXY and its like unless it is given a proxy, if only one that serves no host.
         "proxy_url": config.external.store_proxy or endpoint,
-        "proxy_excludes": "" if config.external.store_proxy else _EVERY_HOST,
+        "proxy_excludes": "" if config.external.store_proxy else EVERY_HOST,
     }
-    if authority := _authority(config):
+    if authority := authority_of(config):
         options["root_certificate"] = authority
     # Given no keys, obstore would look for some at the machine's metadata address.
     keys = keys or credentials.current(config)
@@ -72,17 +72,24 @@ class Endpoint:
     config: Config
     url: str
 
-    async def send(self, method: str, key: str, query: Mapping[str, str] | None = None) -> httpx.Response:
-        """Uses a signed URL. A PUT writes one byte."""
+    async def send(
+        self,
+        method: str,
+        key: str,
+        query: Mapping[str, str] = {},
+        signed: Mapping[str, str] = {},
+        unsigned: Mapping[str, str] = {},
+    ) -> httpx.Response:
+        """Uses a signed URL, and sends both kinds of headers. A PUT writes one byte."""
         body = b"?" if method == "PUT" else b""
         signer = signatures.Signer(self.config, self.url, PROBE_URL_LIFE_S)
-        url = signer.url(method, key, len(body) or None, **(query or {}))
-        return await self.http.request(method, url, content=body)
+        url = signer.url(method, key, len(body) or None, signed, **query)
+        return await self.http.request(method, url, content=body, headers={**signed, **unsigned})
 
 
 async def probe(config: Config, endpoints: Sequence[str], ask: Callable[[Endpoint], Awaitable[T]]) -> T:
     """Runs `ask` at the first endpoint that answers. It is for requests that obstore cannot make."""
-    trust = ssl.create_default_context(cadata=_authority(config) or None)
+    trust = ssl.create_default_context(cadata=authority_of(config) or None)
     proxy = config.external.store_proxy or None
     async with httpx.AsyncClient(verify=trust, timeout=None, trust_env=False, proxy=proxy) as http:
 
@@ -102,7 +109,7 @@ async def probe(config: Config, endpoints: Sequence[str], ask: Callable[[Endpoin
         return await policy.call(2 * list(endpoints), send, timeout_s=PROBE_S)
 
 
-def _authority(config: Config) -> str:
+def authority_of(config: Config) -> str:
     """Of the store's certificates. It is empty for an operator's store that the system trusts."""
     return config.external.store_authority if config.external.store_urls else tls.for_store(config).authority
 

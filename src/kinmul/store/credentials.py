@@ -18,7 +18,7 @@ from typing import Annotated
 import msgspec
 
 from kinmul.config import Config
-from kinmul.errors import Unavailable
+from kinmul.errors import Refused, Unavailable
 from kinmul.net.policy import POLL_S, Unreachable
 
 COMMAND_S = 30
@@ -46,6 +46,8 @@ def current(config: Config) -> Keys:
     """Keys that are valid now, or else `Unavailable`. It never waits for the command."""
     if renewer := _renewer(config):
         return renewer.current()
+    if not config.secrets.store_secret_key:
+        raise Refused("unauthorized", "this needs secrets.store_secret_key, which only cluster.toml has")
     return Keys(config.secrets.store_access_key, config.secrets.store_secret_key)
 
 

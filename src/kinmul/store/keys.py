@@ -12,6 +12,7 @@ from kinmul.data import chunks
 STAGING = "staging/"
 PROBES = "probes/"  # a few bytes that show whether the store works
 LEDGERS = "ledgers/"  # a marker for each ledger that has put data into the bucket
+OWN_MARKER = f"{LEDGERS}own"  # what a worker asks for, since it does not know its ledger's name
 DELETED = "deleted/"  # a note for each cohort or table that was deleted from the bucket
 MARKS = "marks/"  # how far the ledger had got
 RESTORES = "restores/"  # for each restore into it, the first snapshot of its history, and a list of prefixes

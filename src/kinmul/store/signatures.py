@@ -46,10 +46,17 @@ class Signer:
         if keys.session_token:
             self._arguments["X-Amz-Security-Token"] = keys.session_token
 
-    def url(self, method: str, key: str, size: int | None = None, **fields: str) -> str:
-        """With a size, it takes a body of exactly so many bytes. The key must need no quoting."""
-        names = "host" if size is None else "content-length;host"
-        headers = ("" if size is None else f"content-length:{size}\n") + f"host:{self._host}\n"
+    def url(
+        self, method: str, key: str, size: int | None = None, demands: Mapping[str, str] = {}, **fields: str
+    ) -> str:
+        """With a size, it takes a body of exactly so many bytes. The key must need no quoting.
+
+        `demands` are further headers that the request must have, with their names in lower case.
+        """
+        length = {} if size is None else {"content-length": str(size)}
+        signed = sorted({"host": self._host, **length, **demands}.items())
+        names = ";".join(name for name, _ in signed)
+        headers = "".join(f"{name}:{value}\n" for name, value in signed)
         query = _query(*self._arguments.items(), ("X-Amz-SignedHeaders", names), *fields.items())
         # The payload needs no signature, since readers check its BLAKE3.
         request = f"{method}\n{self._path}{key}\n{query}\n{headers}\n{names}\nUNSIGNED-PAYLOAD"

@@ -42,7 +42,8 @@ from kinmul.protocol.tasks import (
 )
 from kinmul.protocol.tiles import Copy, Select
 from kinmul.scheduling.fairness import NOTICEABLE_S
-from kinmul.store.client import Store
+from kinmul.store.permits import FOLDER, Permits
+from kinmul.store.signed import SignedStore
 from kinmul.worker import peers, watching
 from kinmul.worker.drills import Drill
 from kinmul.worker.inputs.cache import DiskCache, Recent
@@ -56,7 +57,7 @@ from kinmul.worker.resources.room import Room
 from kinmul.worker.resources.turns import NESTING, Cores, Demand, Gate, Threads, outranks
 from kinmul.worker.resources.usage import UsageMeter
 from kinmul.worker.segments import holding, serving
-from kinmul.worker.segments.archiving import Copier
+from kinmul.worker.segments.archiving import Copier, save_permits
 from kinmul.worker.segments.held import Held
 from kinmul.worker.segments.leftovers import FormerTiles
 from kinmul.worker.segments.tile_files import TileFiles
@@ -147,6 +148,7 @@ class Worker:
         self._watching = asyncio.create_task(self._look_for_news())
         self._beating = asyncio.create_task(self._pulse.beat())
         self._metering = asyncio.create_task(self._equipment.meter.run())
+        self._saving = asyncio.create_task(save_permits(self._equipment.tiles, self._equipment.store.permits))
         self._expiry = asyncio.create_task(self._expire())
         self.member = Member(
             name=site.name,
@@ -361,7 +363,8 @@ def _server(
 def _equip(config: Config, site: Site) -> Equipment:
     threads, directory = threads_for(site.cores), site.directory
     budget, cores = MemoryBudget(config.worker.working_bytes, threads), Cores(threads)
-    store, demand = Store(config, deadline_s=STORE_DEADLINE_S), Demand(threads)
+    permits, demand = Permits(config, [directory / FOLDER]), Demand(threads)
+    store = SignedStore(config, permits, deadline_s=STORE_DEADLINE_S)
     client = http.HttpClient(config.secrets.pool_key, tls.pool_context(config))
     others = peers.Peers(client, plain_pieces=bool(peers.plain_paths(config)))
     neighbours = partial(_caches_beside, directory, other_nodes=config.worker.share_cache)

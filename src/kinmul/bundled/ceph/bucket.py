@@ -45,20 +45,28 @@ def require_copies(ceph: Ceph, copies: int) -> None:
 
 
 def make_users(config: Config, ceph: Ceph) -> None:
-    """Workers hold the user's key, so the bucket belongs to somebody else.
+    """The bucket belongs to another than the user, whose key therefore cannot change its policy.
 
-    The user may make no bucket (-1). The owner has no limit (0), or it could not make its own twice.
+    The owner has no limit on buckets (0), or it could not make its own twice.
     """
-    own_keys = config.secrets.store_access_key, config.secrets.store_secret_key
-    for name, (access, key), buckets in ((OWNER, _owner_keys(config), 0), (USER, own_keys, -1)):
-        user = {"user_id": name, "display_name": name, "max_buckets": buckets, "type": "rgw"}
-        user |= {
-            "op_mask": "read, write, delete",
-            "keys": [{"user": name, "access_key": access, "secret_key": key}],
-        }
-        entry = {"key": f"user:{name}", "ver": {"tag": "", "ver": 0}, "mtime": "0.000000", "data": user}
-        write_private(RUN / "user.json", json.dumps(entry))  # anybody can read a command line
-        ceph.run(["radosgw-admin", "metadata", "put", f"user:{name}", "--infile=run/user.json"])
+    ceph.run(_putting(OWNER, *_owner_keys(config), buckets=0), _putting_the_user(config))
+
+
+def _putting_the_user(config: Config) -> list[str]:
+    """The user may make no bucket (-1)."""
+    return _putting(USER, config.secrets.store_access_key, config.secrets.store_secret_key, buckets=-1)
+
+
+def _putting(name: str, access: str, key: str, *, buckets: int) -> list[str]:
+    """The command that makes a user, or gives one this key in place of its former one."""
+    user = {"user_id": name, "display_name": name, "max_buckets": buckets, "type": "rgw"}
+    user |= {
+        "op_mask": "read, write, delete",
+        "keys": [{"user": name, "access_key": access, "secret_key": key}],
+    }
+    entry = {"key": f"user:{name}", "ver": {"tag": "", "ver": 0}, "mtime": "0.000000", "data": user}
+    write_private(RUN / f"{name}.json", json.dumps(entry))  # anybody can read a command line
+    return ["radosgw-admin", "metadata", "put", f"user:{name}", f"--infile=run/{name}.json"]
 
 
 def make_bucket(config: Config, node: Node, ceph: Ceph, quota: int) -> None:
@@ -125,6 +133,18 @@ class Remembering(_Setting):
 
     def follow(self) -> None:
         self._follow(REMEMBER_S, _REMEMBERING)
+
+
+class UserKey(_Setting):
+    """The store's key, which the operator may have changed in the configuration."""
+
+    def __init__(self, config: Config, ceph: Ceph, children: Children) -> None:
+        super().__init__("key", ceph, children)
+        self._config = config
+
+    def follow(self) -> None:
+        if not self._is_busy() and self._value < 0:
+            self._follow(1, _putting_the_user(self._config))
 
 
 class Refilling(_Setting):

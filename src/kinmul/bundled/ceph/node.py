@@ -95,6 +95,7 @@ class Supervisor:
         self._waiting_for = "a first look at the other nodes"
         self._erasing, self._next_erasure = False, 0.0
         self._quota = bucket.Quota(config, self._ceph, children)
+        self._key = bucket.UserKey(config, self._ceph, children)
         self._remembering = bucket.Remembering(self._ceph, children)
         self._refilling = bucket.Refilling(config, self._ceph, children)
         self._spreading = bucket.Spreading(self._ceph, children)
@@ -289,6 +290,7 @@ class Supervisor:
         if rules.all_groups_are("active", seen):
             self._limit_the_bucket(seen)
             self._remembering.follow()
+            self._key.follow()
             if rules.lack_an_osd(seen):
                 self._marker.epoch = seen[self._node].osd_epoch
         elif all(
@@ -302,7 +304,7 @@ class Supervisor:
 
     def _hand_over(self) -> None:
         self._room = None
-        for setting in (self._quota, self._remembering, self._refilling, self._spreading):
+        for setting in (self._quota, self._key, self._remembering, self._refilling, self._spreading):
             setting.hand_over()
 
     def _report(self) -> Report:

@@ -8,6 +8,8 @@ intervals that double: 23 times in its first year. A late write then lasts about
 The coordinators' orphan scan sets a limit to that, however late it was.
 """
 
+from collections.abc import Collection
+
 from kinmul.config import PolicySettings
 from kinmul.ledger.access.audit import LOG
 from kinmul.ledger.database import Database
@@ -200,6 +202,20 @@ UPDATE tombstones SET scans = scans + 1, due_at = now() + 2 ^ least(scans, 30) *
 WHERE prefix = ANY (ARRAY(
     SELECT prefix FROM tombstones WHERE prefix = ANY (%(prefixes)s::text[]) FOR NO KEY UPDATE SKIP LOCKED))
 """
+
+
+_LIVE = """
+SELECT asked FROM unnest(%(prefixes)s::text[]) AS asked
+WHERE NOT EXISTS (SELECT FROM tombstones WHERE prefix = asked OFFSET 0) AND (
+    EXISTS (SELECT FROM cohorts WHERE id = split_part(asked, '/', 2) AND asked = 'cohorts/' || id OFFSET 0)
+    OR EXISTS (SELECT FROM jobs WHERE id = split_part(split_part(asked, '/', 2), '_', 1)
+        AND asked = 'tables/' || id || attempt OFFSET 0))
+"""
+
+
+async def live_prefixes(database: Database, prefixes: Collection[str]) -> set[str]:
+    """Those of the prefixes, written as 'tables/ID', that the ledger knows and has not called garbage."""
+    return {row["asked"] for row in await database.run(_LIVE, {"prefixes": list(prefixes)}, confirm=False)}
 
 
 class Garbage:

@@ -1,7 +1,7 @@
 """Archives the tiles that a node's workers have left on its disk, after they have ended.
 
-It needs only the store: no Ray, head or coordinator. So it also works when Slurm has signalled every process
-at once, and when the head went down together with this node.
+It needs only the store and the permits that the workers have saved: no Ray, head or coordinator. So it also
+works when Slurm has signalled every process at once, and when the head went down together with this node.
 """
 
 import asyncio
@@ -17,6 +17,8 @@ from kinmul.integrity import claims
 from kinmul.protocol.tiles import Copy
 from kinmul.store import keys
 from kinmul.store.client import Store
+from kinmul.store.permits import FOLDER, Permits
+from kinmul.store.signed import SignedStore
 from kinmul.worker.segments.archiving import AT_ONCE, Copier
 from kinmul.worker.segments.tile_files import TileFiles
 
@@ -30,7 +32,7 @@ async def archive(config: Config, folders: Sequence[Path], *, until: float, stal
 
     It gives up at the monotonic time `until`, or once the store has taken no tile for `stalled_s`.
     """
-    store = Store(config)
+    store = SignedStore(config, Permits(config, [folder.with_name(FOLDER) for folder in folders]))
     held = [TileFiles(folder, config.worker.tile_bytes) for folder in folders]
     copiers = {files: Copier(files, store) for files in held}
     tiles = [(copiers[files], job, digest) for files in held for job, digest in files.unarchived()]
@@ -48,9 +50,9 @@ async def archive(config: Config, folders: Sequence[Path], *, until: float, stal
                     timeout.reschedule(asyncio.get_running_loop().time() + patience_s())
 
     with contextlib.suppress(TimeoutError):
-        async with asyncio.timeout(patience_s()) as timeout:
+        async with contextlib.aclosing(store.permits), asyncio.timeout(patience_s()) as timeout:
             if tiles and await _is_foreign(store):
-                log.error("The bucket is another cluster's, so the tiles stay on this node's disk.")
+                log.error("The bucket is not this cluster's, so the tiles stay on this node's disk.")
                 return False
             await asyncio.gather(*(stream(timeout) for _ in range(AT_ONCE)))
     log.info("Of the %d tiles on this node's disk, the store has %d.", len(tiles), archived)
@@ -60,12 +62,12 @@ async def archive(config: Config, folders: Sequence[Path], *, until: float, stal
 async def _is_foreign(store: Store) -> bool:
     while True:
         with contextlib.suppress(KinmulError):
-            return await claims.is_of_another_cluster(store)
+            return await claims.is_of_another_ledger(store)
         await asyncio.sleep(_RETRY_S)
 
 
 async def _archive_tile(store: Store, copier: Copier, job: str, digest: str) -> bool:
-    """Tries until the store has the tile. False if the store is full or the file is damaged."""
+    """Tries until the store has the tile. False if it is full, the file damaged or the table deleted."""
     while True:
         with contextlib.suppress(KinmulError):
             with contextlib.suppress(Corrupt):  # absent, or left damaged by a write that was never checked

@@ -161,6 +161,8 @@ def least_privileged(config: Config, node: Node, children: Children) -> Config:
     """The pool's part of the configuration, with a certificate from the first coordinator to answer."""
     if config.secrets.admin_token:
         log.warning("Anyone with Ray's token can read this machine's files. Give it only cluster.pool.toml.")
+    if config.gives_workers_the_key:
+        log.warning("This node's file still gives the store's key. docs/security.md says how to withdraw it.")
     config = config.for_pool()
     if config.tls is None:
         return config

@@ -145,7 +145,6 @@ async def _read(store: Store, request: Confirm) -> chunks.Chunk:
     size = chunks.chunk_bytes(request.samples, request.markers, request.index)
     places = [keys.cohort_chunk(request.cohort, request.digest)]
     places += [keys.cohort_chunk(request.earlier, request.digest)] if request.earlier else []
-    places.append(keys.staged(request.cohort, request.index))  # where a worker of protocol 17 derives it
     for key in places:
         with contextlib.suppress(Corrupt):
             if len((chunk := await store.get_chunk(key, request.digest, size)).packed) == size:

@@ -10,6 +10,7 @@ from kinmul.integrity import claims
 from kinmul.protocol.tiles import Copied, Copy
 from kinmul.store import keys
 from kinmul.store.client import Store, again_if_changed
+from kinmul.store.permits import NotPermitted, Permits
 from kinmul.worker.inputs.cache import Recent
 from kinmul.worker.segments.tile_files import TileFiles
 
@@ -18,8 +19,19 @@ AT_ONCE = 6  # more than a coordinator asks for, since a copy goes on when its c
 # For so long after each so many bytes, so that a stream of jobs slows the archive but does not stop it.
 GIVE_WAY_S, GIVE_WAY_BYTES = 0.2, 1 << 18
 REMEMBERED = 10_000
+SAVE_EVERY_S = 2.0  # how often permits are renewed, removed or asked for again while no segment is new
 
 Key = tuple[str, str, int]  # job, digest and epoch
+
+
+async def save_permits(files: TileFiles, permits: Permits) -> None:
+    """Keeps a permit for each unarchived segment, so that the worker can leave while no gateway runs."""
+    while True:
+        files.added.clear()
+        with contextlib.suppress(KinmulError, OSError):
+            await permits.save({keys.table_tile(*each): files.size_of(*each) for each in files.unarchived()})
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(files.added.wait(), SAVE_EVERY_S)
 
 
 class Copier:
@@ -67,7 +79,7 @@ class Copier:
 
         with contextlib.suppress(TimeoutError, KinmulError):
             async with asyncio.timeout(seconds):
-                if before and not await claims.is_of_another_cluster(self._store):
+                if before and not await claims.is_of_another_ledger(self._store):
                     await asyncio.gather(*(stream() for _ in range(AT_ONCE)))
         after = self._files.unarchived()
         return bool(after) and bool(set(before) - set(after))
@@ -92,6 +104,8 @@ class Copier:
             async with self._turns:
                 if not await again_if_changed(lambda: self._put(job, digest)):
                     return False
+        except NotPermitted:  # its table is deleted
+            return False
         finally:
             del self._copying[key]
         self._files.mark_archived(job, digest)

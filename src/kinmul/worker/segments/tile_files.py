@@ -69,6 +69,7 @@ class TileFiles:
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         disks.sync(*directory.resolve().parents[:3])  # the folders of the worker and its node are new too
         self.size = 0  # with those that are being written
+        self.added = asyncio.Event()  # set with each new file; whoever follows them clears it
         self._directory, self._limit, self._evict = directory, limit, evict
         self._jobs: dict[str, dict[str, _File]] = {}
         self._writes: set[_Write] = set()  # under way
@@ -282,6 +283,7 @@ class TileFiles:
         epoch = min((epoch for epoch, _ in writers), default=0)
         self._earliest[job] = min(epoch, self._earliest.get(job, epoch))
         files[digest] = _File(self._newest[job], size, before.writers | writers, checked=checked)
+        self.added.set()
 
     def _write(self, draft: Path, start: int, data: Bytes, name: Path | None) -> None:
         while True:

@@ -21,7 +21,7 @@ from kinmul.planning.memory import MemoryBudget, tile_task_bytes
 from kinmul.planning.plan import Plan
 from kinmul.protocol.replies import WHOLE, Piece, Tag
 from kinmul.protocol.tasks import DECODED, Address, Fault
-from kinmul.store.client import Store
+from kinmul.store.signed import SignedStore
 from kinmul.worker.drills import Drill
 from kinmul.worker.inputs.cache import Recent
 from kinmul.worker.inputs.rows import Input, Inputs
@@ -67,7 +67,7 @@ class Equipment:
     name: str
     budget: MemoryBudget
     heap: Heap
-    store: Store
+    store: SignedStore
     peers: Peers
     inputs: Inputs
     held: Held
