@@ -171,10 +171,10 @@ def test_the_bound_is_never_looser_than_promised():
 def test_a_changed_row_is_not_taken_for_the_bands():
     screen = SCREENS["kinship"]
     [band], rows = screen.bands(screen.checks_draw(), ROWS[:1]), ROWS[0].copy()
-    own, parts = np.array([40, 17, 17]), [rows[16:32], rows[32:]]
-    assert band.has_rows(own, own - 16, parts)
+    own = np.array([17, 40])
+    assert band.has_rows(0, own, rows[own]) and not band.has_rows(0, own, rows[own + 1])
     rows[40, -1] ^= 1
-    assert not band.has_rows(own, own - 16, parts)
+    assert not band.has_rows(0, own, rows[own])
 
 
 def test_single_entries_are_multiplied():

@@ -7,8 +7,10 @@ from msgspec.structs import replace
 from kinmul.analyses.sampling import Drawn
 from kinmul.check import sampled
 from kinmul.errors import KinmulError, Unavailable
+from kinmul.protocol.tasks import Multiply, Source
 from kinmul.worker import service
-from kinmul.worker.tasks import finishing
+from kinmul.worker.resources.turns import Effort
+from kinmul.worker.tasks import finishing, multiplying
 from kinmul.worker.tasks import sampled as making
 from tests.check.jobs import JOBS, Rig
 
@@ -109,21 +111,55 @@ async def test_a_bug_in_every_checkers_search_blames_nobody(tmp_path, monkeypatc
     assert (await rig.check(0), await rig.audit(0)) == ("wrong", "error")
 
 
-async def test_a_row_that_rots_after_it_was_sketched_is_not_recounted(tmp_path):
+@pytest.mark.parametrize("job", ["sampled", "sampled spans"])
+async def test_a_row_that_changes_after_it_was_sketched_is_not_recounted(job, tmp_path):
+    rig = await started(job, tmp_path)
+    await rig.make_tiles()
+    assert await rig.check(0) == "done"
+    inputs, spoilt = rig.equipment.inputs, []
+    sound = inputs.load_span
+
+    async def load_span(*arguments):
+        rows = await sound(*arguments)
+        if len(arguments) == 6:  # single rows
+            rows[:, :200] = 0
+            spoilt.append(rows)
+        return rows
+
+    inputs.load_span = load_span
+    assert await rig.check(0) == "done" and spoilt
+
+
+async def test_nor_is_a_chunk_that_has_rotted_in_memory_when_its_file_is_lost(tmp_path):
     rig = await started("sampled", tmp_path)
     await rig.make_tiles()
     assert await rig.check(0) == "done"
-    source, inputs = (await rig.context.sides())[0], rig.equipment.inputs
-    sound = inputs.load
-
-    async def load(*arguments):
-        loaded = {index: chunk.copy() for index, chunk in (await sound(*arguments)).items()}
-        loaded[0][0, 5] ^= arguments[0] is source
-        return loaded
-
-    inputs.load = load
+    digest = (await rig.context.sides())[0].digests[0]
+    (rig.folder / "cache" / digest).unlink()
+    known = rig.equipment.inputs.memory.get(digest)
+    known.data = bytearray(known.data)
+    known.data[5] ^= 1
     with pytest.raises(Unavailable, match="rotted"):
         await rig.check(0)
+
+
+@pytest.mark.parametrize("job", ["sampled", "sampled above"])
+@pytest.mark.parametrize("suffix", ["", ".stored"])
+async def test_once_its_bands_are_prepared_a_tile_needs_no_whole_chunk(job, suffix, tmp_path):
+    """They need not fit the memory then. A chunk that is kept for other workers has the longer name."""
+    rig = await started(job, tmp_path)
+    inputs = rig.equipment.inputs
+    digests = [digest for side in await rig.context.sides() for digest in side.digests]
+    inputs._disk.expire(-1)
+    for digest in digests if suffix else ():
+        await inputs.adopt("cohort", digest, inputs.memory.get(digest).data, len(digests))
+    made = await rig.make_tiles()
+    assert await rig.check(0) == "done"
+    assert {file.name for file in (rig.folder / "cache").iterdir()} == {each + suffix for each in digests}
+    inputs.load = inputs._chunk = None
+    await multiplying.multiply(rig.context, Multiply(9, 0, 0), Effort(0))
+    rig.made[0] = Source(0, 9, 0)
+    assert rig.is_right(0, made[0]) and await rig.check(0) == "done"
 
 
 @pytest.mark.parametrize(

@@ -3,6 +3,7 @@
 `inequalities.py` has the rule. As in `pairs.py`, this need not pass the same pairs as the maker.
 """
 
+from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
@@ -32,13 +33,13 @@ class Band(Sketch):
 
     marker_weights: NDArray[np.int32]  # w, in the order of one coding's sums
     shares: NDArray[np.int32]  # a pair survives if P and its two shares add up to 1 or more
-    checksums: NDArray[np.uint64]  # of the rows, so that a recount need not hash their whole chunks again
+    checksums: NDArray[
+        np.uint64
+    ]  # for each span of markers and each row, so that a recount may read single rows
 
-    def has_rows(self, own: NDArray[np.intp], places: NDArray[np.intp], parts: Parts) -> bool:
-        """Whether the rows at these `places` are the band's rows `own`. All parts but the last are full."""
-        own, firsts = np.unique(own, return_index=True)
-        rows = (parts[at // len(parts[0])][at % len(parts[0])] for at in places[firsts].tolist())
-        return np.array_equal(checksums(rows), self.checksums[own])
+    def has_rows(self, span: int, own: NDArray[np.intp], rows: NDArray[np.uint8]) -> bool:
+        """Whether these are the band's rows `own`, at that span of the markers."""
+        return np.array_equal(checksums(rows), self.checksums[span, own])
 
 
 class Draw:
@@ -119,8 +120,8 @@ class Sampler:
     def __init__(self, draw: Draw, weights: NDArray[np.uint8]) -> None:
         self._draw, self._weights, height = draw, weights, weights.shape[1]
         self._spans: dict[range, Sums] = {}
-        self._totals, self._checksums = np.zeros(height, np.int64), np.zeros(height, np.uint64)
-        self._read = np.zeros(height, bool)
+        self._checksums: dict[range, NDArray[np.uint64]] = defaultdict(lambda: np.zeros(height, np.uint64))
+        self._totals, self._read = np.zeros(height, np.int64), np.zeros(height, bool)
 
     def add(self, markers: range, first: int, parts: Parts) -> None:
         """Adds consecutive rows, of which the first has weight number `first`."""
@@ -133,7 +134,8 @@ class Sampler:
         rows, drawn = slice(first, first + sum(map(len, parts))), self._draw._weights[span] > 0
         if markers not in self._spans:
             self._spans[markers] = Sums(self._weights, self._draw.goal.codings, int(drawn.sum()))
-        self._read[rows], self._checksums[rows] = True, checksums(row for part in parts for row in part)
+        self._read[rows] = True
+        self._checksums[markers][rows] = checksums(row for part in parts for row in part)
         self._totals[rows] += add_terms(parts, self._draw._terms[span])
         self._spans[markers].add(first, [gather(parts, drawn)])
 
@@ -152,7 +154,8 @@ class Sampler:
         shares = -((draw._cut - (self._totals << draw._shift + 1)) // (2 * UNIT))
         shares = np.where(self._read, shares.clip(-_LARGEST, 2 * _LARGEST + 1), -_LARGEST).astype(np.int32)
         whole = np.concatenate(sums, axis=2).reshape(TRIALS, -1)
-        return Band(self._weights, whole, np.concatenate(weights, dtype=np.int32), shares, self._checksums)
+        noted = np.array([self._checksums[markers] for markers in spans])
+        return Band(self._weights, whole, np.concatenate(weights, dtype=np.int32), shares, noted)
 
 
 def survivors(entries: NDArray[np.integer], left: Band, right: Band) -> NDArray[np.intp]:

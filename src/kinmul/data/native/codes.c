@@ -246,28 +246,29 @@ int read_band(const char *paths, const i64 *files, const i64 *offsets, i64 marke
     return error;
 }
 
-/* Reads the same bytes of every row of many files, whose paths follow each other. The caller tests the result,
-   so whatever cannot be read simply becomes zeros. */
-int read_columns(const char *paths, const i64 *heights, i64 files, i64 width, i64 first, i64 bytes, u8 *out,
-                 i64 step) {
-    for (i64 each = 0; each < files; out += heights[each++] * step, paths += strlen(paths) + 1) {
-        int file = open(paths, O_RDONLY | O_CLOEXEC);
-        for (i64 row = 0; row < heights[each]; row++)
-            if (pread(file, out + row * step, bytes, row * width + first) != bytes)
-                memset(out + row * step, 0, bytes);
-        if (file >= 0) close(file);
+/* Reads so many bytes from each of these places. A place is where a file's path begins among `paths`, and an offset in
+   that file. The caller tests the result, so whatever cannot be read simply becomes zeros. */
+int read_places(const char *paths, const i64 *files, const i64 *offsets, i64 count, i64 bytes, u8 *out, i64 step) {
+    for (i64 each = 0, file = -1; each < count; each++, out += step) {
+        if (!each || files[each] != files[each - 1]) file = open(paths + files[each], O_RDONLY | O_CLOEXEC);
+        if (pread(file, out, bytes, offsets[each]) != bytes) memset(out, 0, bytes);
+        if (file >= 0 && (each + 1 == count || files[each + 1] != files[each])) close(file);
     }
     return 0;
 }
 
-/* Σ weight · word of each row, in words of 32 bits, of which zeros fill up the last. */
-VECTORISED int weigh_words(const u8 *in, i64 step, i64 rows, i64 bytes, const uint64_t *weights, uint64_t *out) {
-    for (i64 row = 0; row < rows; row++, in += step) {
-        uint32_t word = 0;
-        memcpy(&word, in + bytes / 4 * 4, bytes % 4);
-        uint64_t sum = word * weights[bytes / 4];
-        for (i64 at = 0; at < bytes / 4; at++) memcpy(&word, in + 4 * at, 4), sum += word * weights[at];
-        out[row] = sum;
-    }
+/* Σ weight · word of each `span` bytes of each row, in words of 32 bits, of which zeros fill up the last. */
+VECTORISED int weigh_spans(const u8 *in, i64 step, i64 rows, i64 width, i64 span, const uint64_t *weights,
+                           uint64_t *out) {
+    for (i64 row = 0; row < rows; row++)
+        for (i64 first = 0; first < width; first += span) {
+            const u8 *own = in + row * step + first;
+            i64 bytes = width - first < span ? width - first : span;
+            uint32_t word = 0;
+            memcpy(&word, own + bytes / 4 * 4, bytes % 4);
+            uint64_t sum = word * weights[bytes / 4];
+            for (i64 at = 0; at < bytes / 4; at++) memcpy(&word, own + 4 * at, 4), sum += word * weights[at];
+            *out++ = sum;
+        }
     return 0;
 }

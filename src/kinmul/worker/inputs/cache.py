@@ -69,6 +69,10 @@ class Recent(Generic[K, V]):
             if key in self._entries:
                 self._size -= self._entries.pop(key)[1]
 
+    def size_of(self, key: K) -> int | None:
+        with self._lock:
+            return self._entries[key][1] if key in self._entries else None
+
     def keys(self) -> list[K]:
         with self._lock:
             return list(self._entries)
@@ -132,6 +136,11 @@ class DiskCache:
         return any(map(self.holds, names)) or any(
             self._link(neighbour, name) for neighbour in self.neighbours for name in names
         )
+
+    def name_of(self, digest: str, size: int) -> str:
+        """Returns the file that has a chunk's `size` packed bytes, or else the one that would get them."""
+        is_stored_packed = not self.holds(digest) and self._files.size_of(stored_name(digest)) == size
+        return stored_name(digest) if is_stored_packed else digest
 
     def read(self, digest: str) -> Bytes | None:
         """The packed bytes, from whichever form is here."""

@@ -185,42 +185,59 @@ class Inputs:
         return partial(source.joined_rows, indices=indices, joined=joined)
 
     async def load_span(
-        self, source: Input, indices: Sequence[int], markers: range, effort: Effort, threads: Threads
+        self,
+        source: Input,
+        indices: Sequence[int],
+        markers: range,
+        effort: Effort,
+        threads: Threads,
+        rows: marker_spans.Numbers | None = None,
     ) -> Packed:
-        """A copy of one span of these chunks' markers, with the chunks end to end. It needs no `verify`."""
-        width, step = chunks.row_bytes(source.cohort.markers), chunks.chunk_rows(source.cohort.markers)
+        """A copy of one span of these chunks' markers, with the chunks end to end. It needs no `verify`.
 
-        def put_on_disk(index: int, whole: Packed, again: bool) -> marker_spans.Checksums:
-            checksums, digest = marker_spans.checksums_of(whole), source.digests[index]
-            self.verify(source, {index: whole})
-            if again or not self._disk.has(digest):
-                self._disk.write(digest, whole.ravel().data)
-            self._checksums.put((digest, width), checksums, checksums.nbytes + 500)
-            if self._disk.has(digest):
-                self.memory.discard(digest)
-            return checksums
-
+        It has only these `rows`, if they are given. They come from the disk, so that a few scattered rows do
+        not keep all their chunks in memory.
+        """
         if not indices:
             return np.empty((0, chunks.row_bytes(len(markers))), np.uint8)
-        if not (band := self._bands.get(key := (source.cohort.digest, *indices))):
-            known = {}
-            for index in random.sample(indices, len(indices)):  # tasks that start together share the work
-                async with self._noting[index % len(self._noting)]:
-                    if (checksums := self._checksums.get((source.digests[index], width))) is None:
-                        whole = await self._chunk(source, index)
-                        checksums = await asyncio.to_thread(put_on_disk, index, whole, False)
-                known[index] = source.digests[index], checksums
-            self._bands.put(
-                key,
-                band := marker_spans.Band(self._disk, [known[index] for index in indices], width),
-                band.size,
-            )
-        joined, unread = await threads.run(effort, partial(band.read, markers))
+        band, step = await self.on_disk(source, indices, markers), chunks.chunk_rows(source.cohort.markers)
+        rows = np.arange(band.height) if rows is None else rows
+        joined, unread = await threads.run(effort, partial(band.read, markers, rows))
         for at in unread:  # evicted or rotten, or the disk is full
-            whole = await self._chunk(source, indices[at])
-            joined[at * step : (at + 1) * step] = whole[:, marker_spans.columns_of(markers)]
-            await threads.run(effort, partial(put_on_disk, indices[at], whole, True))
+            whole, own = await self._chunk(source, indices[at]), rows // step == at
+            joined[own] = whole[rows[own] % step, marker_spans.columns_of(markers)]
+            await threads.run(effort, partial(self._put_on_disk, source, indices[at], whole, markers, True))
+            self._bands.discard((source.cohort.digest, *indices))  # the file may have another name now
         return self._drill.read(joined)
+
+    async def on_disk(self, source: Input, indices: Sequence[int], markers: range) -> marker_spans.Band:
+        """Readies these chunks for `load_span`, which is cheapest while they are in memory."""
+        if band := self._bands.get(key := (source.cohort.digest, *indices)):
+            return band
+        known, width = {}, chunks.row_bytes(source.cohort.markers)
+        for index in random.sample(indices, len(indices)):  # tasks that start together share the work
+            async with self._noting[index % len(self._noting)]:
+                if (checksums := self._checksums.get((source.digests[index], width))) is None:
+                    whole = await self._chunk(source, index)
+                    checksums = await asyncio.to_thread(
+                        self._put_on_disk, source, index, whole, markers, False
+                    )
+            known[index] = source.digests[index], checksums
+        band = marker_spans.Band(self._disk, [known[index] for index in indices], width)
+        self._bands.put(key, band, band.size)
+        return band
+
+    def _put_on_disk(
+        self, source: Input, index: int, whole: Packed, markers: range, again: bool
+    ) -> marker_spans.Checksums:
+        checksums, digest = marker_spans.checksums_of(whole), source.digests[index]
+        self.verify(source, {index: whole})
+        if again or not self._disk.has(self._disk.name_of(digest, whole.size)):
+            self._disk.write(digest, whole.ravel().data)
+        self._checksums.put((digest, whole.shape[1]), checksums, checksums.nbytes + 500)
+        if len(markers) < source.cohort.markers and self._disk.has(digest, stored_name(digest)):
+            self.memory.discard(digest)  # a job that takes the markers in spans reads no chunk twice
+        return checksums
 
     async def whole(self, source: Input, digest: str) -> Bytes:
         """An object that is stored with a cohort and is not one of its chunks. Every worker will want it."""

@@ -86,6 +86,8 @@ async def _gathered(context: JobContext, side: int, span: range, effort: Effort)
             async for markers, rows in _by_spans(context, side, real, effort):
                 await equipment.tile_threads.run(effort, partial(table.gather, rows, markers, gathered))
             await equipment.tile_threads.run(effort, partial(memory.remember, name, gathered.ravel().data))
+            source = (await context.sides())[side]
+            await equipment.inputs.on_disk(source, source.chunks_of([real]), markers)  # for the recounts
     return [gathered, len(span) - len(real)] if len(real) < len(span) else [gathered]
 
 

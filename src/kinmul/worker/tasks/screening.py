@@ -16,8 +16,9 @@ from numpy.typing import NDArray
 from kinmul.analyses import grm_screen, screen
 from kinmul.analyses.interface import ExactTile
 from kinmul.arithmetic import kernel
-from kinmul.arithmetic.kernel import Entries
+from kinmul.arithmetic.kernel import Entries, Rows
 from kinmul.arithmetic.kernel.pairs import count_pairs, multiply_pairs
+from kinmul.data.chunks import chunk_rows
 from kinmul.planning import planner
 from kinmul.planning.plan import Request
 from kinmul.worker.resources.turns import Effort, Threads
@@ -92,17 +93,36 @@ async def _count(
     plan, width = context.plan, 5 if count is count_pairs else 1
     if not len(pairs):
         return np.empty((0, 2 + width), np.int32)
-    samples, places = [[band] for band in _bands(context, tile)], pairs.copy()
-    if plan.splits_markers:  # so rows come from the disk, and only those of the pairs are read
-        for side, first in enumerate((tile.rows.start, tile.columns.start)):
-            rows, places[:, side] = np.unique(first + pairs[:, side], return_inverse=True)
-            samples[side] = [range(row, row + 1) for row in rows.tolist()]
+    bands, places, picked = _bands(context, tile), pairs.copy(), []
+    if plan.splits_markers or plan.sampling:  # whose products leave no whole rows in memory
+        for side in (0, 1):
+            rows, places[:, side] = np.unique(pairs[:, side], return_inverse=True)
+            picked.append(rows)
     counts, stop = np.zeros((len(pairs), width), np.int32), products.stop_on(context, threads, effort)
     for markers in plan.marker_spans:
-        left, right = await products.load(context, samples, markers, effort, threads)
+        if picked:
+            left, right = [
+                await _pick(context, s, bands[s], picked[s], markers, effort, threads) for s in (0, 1)
+            ]
+        else:
+            left, right = await products.load(context, [[band] for band in bands], markers, effort, threads)
         counts += await threads.run(effort, partial(count, left, right, places, len(markers), stop))
         del left, right  # or they would still be held while the next are read
     return np.hstack([pairs, counts])
+
+
+async def _pick(
+    context: JobContext,
+    side: int,
+    band: range,
+    rows: NDArray[np.intp],
+    markers: range,
+    effort: Effort,
+    threads: Threads,
+) -> Rows:
+    source, inputs = (await context.sides())[side], context.equipment.inputs
+    in_chunks = rows + band.start % chunk_rows(context.plan.markers)
+    return [await inputs.load_span(source, source.chunks_of([band]), markers, effort, threads, in_chunks)]
 
 
 async def _recount_matrix(

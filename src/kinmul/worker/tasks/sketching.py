@@ -1,7 +1,8 @@
 """Feeding the check with the original inputs, a few chunks at a time.
 
-Whole input chunks, each compared with its hash, are all that this takes from the product's side. Which rows
-belong to a tile, and what their codes stand for, comes from `kinmul.check`.
+Whole input chunks, each compared with its hash, are all that this takes from the product's side, besides
+single rows that it has seen in those chunks. Which rows belong to a tile, and what their codes stand for,
+comes from `kinmul.check`.
 """
 
 import asyncio
@@ -303,34 +304,58 @@ async def _recount(
         pairs = pairs[spans[0].start + pairs[:, 0] < spans[1].start + pairs[:, 1]]
     if not len(pairs):
         return np.empty((0, 2 + width), np.int64)
+    if bands and (found := await _recount_picked(context, spans, pairs, count, bands, effort)) is not None:
+        return np.column_stack([pairs, found])
     samples, chunkings = (
         pairs + np.array([span.start for span in spans], np.intp),
         [await _chunking(context, s) for s in (0, 1)],
     )
     found = np.zeros((len(pairs), width), np.int64)
-    at_once = max(plan.tile_shape) + 1 if plan.splits_markers or bands else RECOUNTED_CHUNKS
+    at_once = max(plan.tile_shape) + 1 if plan.splits_markers else RECOUNTED_CHUNKS
     for some in rows.in_few_chunks(samples, chunkings, at_once):
         located = [chunkings[side].locate(samples[some, side]) for side in (0, 1)]
         places = np.column_stack([within_them for _, within_them in located])
-        known = [partial(band.has_rows, pairs[some, s], places[:, s]) for s, band in enumerate(bands)]
         for markers in _spans(context):
-            parts = [
-                await _chunks(context, s, located[s][0], markers, effort, *known[s : s + 1]) for s in (0, 1)
-            ]
+            parts = [await _chunks(context, s, located[s][0], markers, effort) for s in (0, 1)]
             found[some] += await equipment.tile_threads.run(effort, partial(count, parts, places))
             del parts  # or they would still be held while the next are read
     return np.column_stack([pairs, found])
 
 
-async def _chunks(
+async def _recount_picked(
     context: JobContext,
-    side: int,
-    indices: Sequence[int],
-    markers: range,
+    spans: Sequence[range],
+    pairs: NDArray[np.intp],
+    count: Count,
+    bands: Sequence[sampled.Band],
     effort: Effort,
-    is_intact: Callable[[list[NDArray[np.uint8]]], bool] | None = None,
+) -> NDArray[np.int64] | None:
+    """Counts from only the pairs' rows. None unless those are the very rows that the check has sketched."""
+    equipment, sides, total = context.equipment, await context.sides(), np.zeros((), np.int64)
+    own, places = zip(*(np.unique(side, return_inverse=True) for side in pairs.T), strict=True)
+
+    def count_if_intact(number: int, picked: list[NDArray[np.uint8]]) -> NDArray[np.int64] | None:
+        is_intact = all(bands[s].has_rows(number, own[s], picked[s]) for s in (0, 1))
+        return count([[each] for each in picked], np.column_stack(places)) if is_intact else None
+
+    for number, markers in enumerate(_spans(context)):
+        picked = []
+        for side, span in enumerate(spans):
+            chunking = await _chunking(context, side)
+            wanted = sides[side], chunking.holding(span), markers, effort, equipment.tile_threads
+            picked.append(await equipment.inputs.load_span(*wanted, own[side] + span.start % chunking.height))
+        if (
+            more := await equipment.tile_threads.run(effort, partial(count_if_intact, number, picked))
+        ) is None:
+            return None
+        total = total + more
+    return total
+
+
+async def _chunks(
+    context: JobContext, side: int, indices: Sequence[int], markers: range, effort: Effort
 ) -> list[NDArray[np.uint8]]:
-    """All the rows of these chunks, in parts. `is_intact` may vouch for those rows that will be used."""
+    """All the rows of these chunks, in parts."""
     source, inputs, threads = (
         (await context.sides())[side],
         context.equipment.inputs,
@@ -339,10 +364,8 @@ async def _chunks(
     if context.plan.splits_markers:
         return [await inputs.load_span(source, indices, markers, effort, threads)]
     loaded = await inputs.load(source, indices, effort)
-    parts = [loaded[index].reshape(-1, -(-len(markers) // 4)) for index in indices]
-    if is_intact is None or not await threads.run(effort, partial(is_intact, parts)):
-        await threads.run(effort, partial(inputs.verify, source, loaded))
-    return parts
+    await threads.run(effort, partial(inputs.verify, source, loaded))
+    return [loaded[index].reshape(-1, -(-len(markers) // 4)) for index in indices]
 
 
 async def _allowances(
@@ -396,6 +419,8 @@ async def sketch(
         for some in (spans := [each for each in _spans(context) if each.start in markers]):
             async for samples, parts in read(context, side, span, effort, some):
                 await threads.run(effort, partial(sampler.add, some, samples.start - span.start, parts))
+        if indices := (await _chunking(context, side)).holding(span):  # for the recounts
+            await context.equipment.inputs.on_disk((await context.sides())[side], indices, spans[0])
         return await threads.run(effort, partial(sampler.band, spans))
     sums = Sums(weights, views, len(markers))
     async for samples, parts in read(context, side, span, effort, markers):
