@@ -118,6 +118,12 @@ def product_bytes(plan: Plan, *, on_grid: bool = False) -> int:
     return inputs + (16 + reduced) * math.prod(plan.reply_shape) + _reply_bytes(plan)
 
 
+def crowded_bytes(plan: Plan) -> int:
+    """The part of `product_bytes` that a sampled tile needs only if too many of its pairs survive."""
+    more = 32 + plan.entry_type.itemsize * (plan.most_products - len(plan.products))
+    return more * math.prod(plan.tile_shape) if plan.sampling and plan.systematic else 0
+
+
 def replies_held(plan: Plan, worker: WorkerView) -> int:
     """How many unverified replies a worker may hold for one job: half of what fits, so that two jobs do."""
     fitting = MemoryBudget(worker.memory_bytes, worker.threads).replies // (2 * _reply_bytes(plan))

@@ -69,6 +69,12 @@ class Recent(Generic[K, V]):
             if key in self._entries:
                 self._size -= self._entries.pop(key)[1]
 
+    def demote(self, key: K) -> None:
+        """Makes it the next to be evicted."""
+        with self._lock:
+            if key in self._entries:
+                self._entries.move_to_end(key, last=False)
+
     def size_of(self, key: K) -> int | None:
         with self._lock:
             return self._entries[key][1] if key in self._entries else None

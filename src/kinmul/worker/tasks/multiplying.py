@@ -10,7 +10,7 @@ from kinmul.arithmetic.coding import encode
 from kinmul.arithmetic.kernel import Residues, Rows, Stop, Terms
 from kinmul.arithmetic.kernel.pairs import suits_pairs
 from kinmul.planning import geometry
-from kinmul.planning.memory import product_bytes
+from kinmul.planning.memory import crowded_bytes, product_bytes
 from kinmul.planning.plan import SAMPLED, SCREEN
 from kinmul.protocol.replies import WHOLE, Piece, seal
 from kinmul.protocol.tasks import Multiply
@@ -52,9 +52,9 @@ async def compute(
     size = product_bytes(plan, on_grid=gathering.is_tile(plan, task.point))
     with equipment.unsynced.claim(effort.rank) as claim:
         async with (
-            _prepared(context, task, effort) if output else contextlib.nullcontext(),
+            _prepared(context, task, needs, effort) if output else contextlib.nullcontext(),
             context.product_turn(effort, size),
-            equipment.inputs.memory.making_room(size),
+            equipment.inputs.memory.making_room(size - crowded_bytes(plan)),
         ):
             with equipment.meter.during("computing"):
                 made = await _make(context, task, needs, effort, sync=output is not None)
@@ -80,7 +80,9 @@ def _spans_read(context: JobContext, task: Multiply, side: int) -> list[range]:
 
 
 @contextlib.asynccontextmanager
-async def _prepared(context: JobContext, task: Multiply, effort: Effort) -> AsyncIterator[None]:
+async def _prepared(
+    context: JobContext, task: Multiply, chunks: list[list[int]], effort: Effort
+) -> AsyncIterator[None]:
     """Prepares a tile's bands while the products before it run. Not much sooner, or they might be evicted.
 
     An urgent product does not queue behind those.
@@ -91,7 +93,7 @@ async def _prepared(context: JobContext, task: Multiply, effort: Effort) -> Asyn
     async with (
         context.equipment.next_products.turn(effort.rank, 1 / 4) if queues else contextlib.nullcontext()
     ):
-        await preparing.prepare(context, needs, effort)
+        await preparing.prepare(context, needs, chunks, effort)
         yield
 
 

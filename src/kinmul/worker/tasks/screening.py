@@ -6,7 +6,7 @@ a sampled product the first full one, and after that the others.
 """
 
 import dataclasses
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 
 import numpy as np
@@ -20,6 +20,7 @@ from kinmul.arithmetic.kernel import Entries, Rows
 from kinmul.arithmetic.kernel.pairs import count_pairs, multiply_pairs
 from kinmul.data.chunks import chunk_rows
 from kinmul.planning import planner
+from kinmul.planning.memory import crowded_bytes
 from kinmul.planning.plan import Request
 from kinmul.worker.resources.turns import Effort, Threads
 from kinmul.worker.tasks import marker_counts, products, sampled
@@ -30,12 +31,20 @@ async def finish(
     context: JobContext, tile: ExactTile, threads: Threads, effort: Effort
 ) -> tuple[list[Entries], ExactTile]:
     """The products that the tile's checker needs, and what its reducer is given."""
-    plan, sent = context.plan, list(tile.products)
-    if plan.sampling:
-        if (recounted := await _recount_sampled(context, tile, threads, effort)) is not None:
-            return sent, dataclasses.replace(tile, recounted=recounted)
-        sent += await other_products(context, tile, slice(1), threads, effort)
-        tile = dataclasses.replace(tile, products=sent[1:])
+    if not context.plan.sampling:
+        return await _by_all_markers(context, tile, [], threads, effort)
+    if (recounted := await _recount_sampled(context, tile, threads, effort)) is not None:
+        return list(tile.products), dataclasses.replace(tile, recounted=recounted)
+    async with context.equipment.inputs.memory.making_room(crowded_bytes(context.plan)):
+        first = await other_products(context, tile, slice(1), threads, effort)
+        unsampled = dataclasses.replace(tile, products=first)
+        return await _by_all_markers(context, unsampled, tile.products, threads, effort)
+
+
+async def _by_all_markers(
+    context: JobContext, tile: ExactTile, earlier: Sequence[Entries], threads: Threads, effort: Effort
+) -> tuple[list[Entries], ExactTile]:
+    plan, sent = context.plan, [*earlier, *tile.products]
     if len(sent) == plan.most_products:
         return sent, tile
     if (recounted := await recount(context, tile, threads, effort)) is not None:

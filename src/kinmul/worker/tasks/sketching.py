@@ -392,15 +392,18 @@ async def prepare(context: JobContext, tile: int, effort: Effort, others: Sequen
             for product in await required(context, effort, range(context.plan.markers))
             for side, key in enumerate(_sketch_keys(context, tile, product))
         ]
-    await preparing.prepare(context, needs, effort)
+    await preparing.prepare(context, needs, await _chunks_of_bands(context, tile), effort)
 
 
 async def prefetch_bands(context: JobContext, tile: int, effort: Effort) -> None:
-    sides, spans = await context.sides(), tile_rows(context, tile)
-    wanted = [(await _chunking(context, side)).holding(spans[side]) for side in (0, 1)]
+    sides, wanted = await context.sides(), await _chunks_of_bands(context, tile)
     inputs = context.equipment.inputs
     with context.equipment.meter.during("inputs"):
         await asyncio.gather(*(inputs.prefetch(sides[s], wanted[s], effort) for s in (0, 1)))
+
+
+async def _chunks_of_bands(context: JobContext, tile: int) -> list[range]:
+    return [(await _chunking(context, s)).holding(span) for s, span in enumerate(tile_rows(context, tile))]
 
 
 async def sketch(
