@@ -276,6 +276,24 @@ HALF_ALIVE = "test_half_alive.py -k"
 ANY_STALLS = "test_last_wave.py -k no_timeout_has"
 POLICIES = {
     "parity": ("policies/products.py", "self._deal_parity(group)", "pass", "every_parity"),
+    "no parity if a repeat ends sooner": (
+        "job.py",
+        "costs.parity_pays(plan, timing)",
+        "True",
+        "test_last_wave.py -k hardly_more_cpu",
+    ),
+    "parity if it ends sooner": (
+        "job.py",
+        "costs.parity_pays(plan, timing)",
+        "False",
+        "test_last_wave.py -k parity_only_if",
+    ),
+    "a repeat spares a parity": (
+        "policies/products.py",
+        " + at_parity)",
+        ")",
+        "test_last_wave.py -k ready_when",
+    ),
     "parity comes last": ("policies/products.py", "IDLE_TIME + turn", "URGENT - turn", "no_ordinary_work"),
     "spares begin apart": (
         "policies/products.py",

@@ -3,12 +3,14 @@
 import itertools
 import math
 import random
+import statistics
+from functools import partial
 
 import pytest
 from msgspec.structs import replace
 
 from kinmul.analyses.kinship import KinshipReducer
-from kinmul.planning import planner
+from kinmul.planning import costs, planner
 from kinmul.planning.plan import Request
 from tests.scheduling.examples import cohort, pool
 from tests.scheduling.timed import LATENCY_S, Timed
@@ -20,6 +22,7 @@ JOBS = {
     "with itself": (Request(a=A, b=A), pool(110)),
     "kinship": (Request(a=A, b=A, reducer=KinshipReducer(within=True)), pool(110)),
     "one machine": (Request(a=A, b=B), pool(6, cores=4, per_machine=6)),
+    "so small that it has parity": (Request(a=cohort(300), b=cohort(300, name="b")), pool(24)),
     "1 x 2 of 4": (Request(a=A, b=B), pool(4)),
     "4 x 4 of 20": (Request(a=A, b=B, p=4, q=4, workers=20), pool(20)),
     "textbook 2 x 2 of 6": (Request(a=A, b=B, p=2, q=2, workers=6, basis="lagrange"), pool(6)),
@@ -71,6 +74,60 @@ def test_the_code_costs_next_to_nothing_when_nobody_is_late(workers, cores, samp
     assert seconds("polynomial") < most * seconds("uncoded")
 
 
+def planned_job(workers, cores, samples, scheme):
+    """On eight machines, or on one for each worker."""
+    views = pool(workers, cores, per_machine=max(1, workers // 8))
+    request = Request(a=cohort(samples), b=cohort(samples, name="b"), scheme=scheme)
+    return partial(Timed, planner.plan(request, views), views)
+
+
+def mean_seconds_if_struck(job, *, whole_machine):
+    """Each worker of the first group stalls in turn, at the start and halfway."""
+    healthy_s, seconds = (healthy := job()).run(), []
+    for struck, share in itertools.product(healthy.groups[0], (0, 0.5)):
+        world = job()
+        for worker in world.workers.values():
+            if worker.view == struck.view or (whole_machine and worker.view.machine == struck.view.machine):
+                worker.stalled_at = share * healthy_s
+        seconds.append(world.run())
+    return statistics.mean(seconds)
+
+
+SIZES = [(24, 1, 2000), (24, 1, 8000), (6, 5, 5000), (6, 5, 15_000)]
+
+
+@pytest.mark.parametrize("size", SIZES)
+def test_the_code_takes_hardly_more_cpu_when_nobody_is_late(size):
+    coded, uncoded = (planned_job(*size, scheme)() for scheme in ("polynomial", "uncoded"))
+    assert max(coded.run(), uncoded.run()) < math.inf
+    assert coded.cpu_s < 1.03 * uncoded.cpu_s
+
+
+@pytest.mark.parametrize("whole_machine", [False, True], ids=["a worker", "a machine"])
+@pytest.mark.parametrize("size", SIZES)
+def test_a_struck_job_is_no_slower_for_its_code(size, whole_machine):
+    coded_s, uncoded_s = (
+        mean_seconds_if_struck(planned_job(*size, scheme), whole_machine=whole_machine)
+        for scheme in ("polynomial", "uncoded")
+    )
+    assert coded_s <= uncoded_s
+
+
+@pytest.mark.parametrize(("samples", "pays"), [(300, True), (2000, False)])
+def test_a_job_has_parity_only_if_that_ends_before_a_repeat(samples, pays):
+    job = planned_job(24, 1, samples, "polynomial")
+
+    def otherwise():
+        world = job()
+        world.job.state.with_parity = not pays
+        return world
+
+    assert job().job.state.with_parity == pays
+    assert mean_seconds_if_struck(job, whole_machine=True) < mean_seconds_if_struck(
+        otherwise, whole_machine=True
+    )
+
+
 def test_without_the_code_the_last_wave_does_need_a_timeout():
     plan = planner.plan(Request(a=cohort(200), b=cohort(200, name="b"), scheme="uncoded"), pool(6))
     for scheme, ends in ("uncoded", False), ("replicated", True):
@@ -115,8 +172,9 @@ def test_a_job_costs_each_worker_few_assignments(samples, workers, code, most):
 
 
 @pytest.mark.parametrize("samples", [(5000, 5000), (15_000, 15_000), (2000, 200_000)])
-def test_on_workers_with_many_cores_parity_is_ready_when_the_grid_is(samples):
+def test_on_workers_with_many_cores_parity_is_ready_when_the_grid_is(samples, monkeypatch):
     """If all of a job's products ran at once, a stall would cost the whole of the dearer parity product."""
+    monkeypatch.setattr(costs, "parity_pays", lambda *_: True)  # as for a named code, but in many groups
     workers = pool(600, cores=8)
     plan = planner.plan(Request(a=cohort(samples[0]), b=cohort(samples[1], name="b")), workers)
     healthy, struck = Timed(plan, workers), Timed(plan, workers)
@@ -126,7 +184,10 @@ def test_on_workers_with_many_cores_parity_is_ready_when_the_grid_is(samples):
 
 
 @pytest.mark.parametrize("samples", [(5000, 5000), (15_000, 15_000), (2000, 200_000)])
-def test_a_parity_that_gives_way_to_checks_costs_at_most_a_decode_more(samples):
+@pytest.mark.parametrize("parity", [False, True], ids=["as planned", "with parity"])
+def test_a_stall_costs_a_short_job_at_most_a_quarter_and_a_decode(samples, parity, monkeypatch):
+    if parity:
+        monkeypatch.setattr(costs, "parity_pays", lambda *_: True)
     workers = pool(600, cores=8)
     plan = planner.plan(Request(a=cohort(samples[0]), b=cohort(samples[1], name="b")), workers)
     struck = Timed(plan, workers)

@@ -45,7 +45,9 @@ class Worker:
     mute: bool = False  # it never reports a product
     failing: bool = False  # every product ends at once, for want of a disk
     tasks: dict = field(default_factory=dict)  # as last assigned
-    running: set = field(default_factory=set)  # products, by task and stripe
+    running: dict = field(
+        default_factory=dict
+    )  # products, by task and stripe: when each began, and its seconds
     parts: dict = field(default_factory=dict)  # by task: its stripes that have not ended, each as a task
     walls_s: Counter = field(default_factory=Counter)  # by task
     ended: dict = field(default_factory=dict)  # outcomes and their times, until they are acknowledged
@@ -72,6 +74,7 @@ class Timed:
             [self.workers[slot.name] for slot in group.members if slot] for group in self.job.state.groups
         ]
         self.segments = self.tile_bytes = 0
+        self.cpu_s = 0.0  # of all tasks, including those that were cancelled
         self.now, self.events, self.count = 0.0, [], itertools.count(1)
         self.made, self.waiting = set(), defaultdict(list)  # by the task and stripe of a result
         self.calls, self.committed, self.inbox, self.answered = Counter(), [], [], set()
@@ -84,6 +87,8 @@ class Timed:
         while self.events and not self.job.finished and self.now < limit_s:
             self.now, _, action, arguments = heapq.heappop(self.events)
             action(*arguments)
+        for worker in self.workers.values() if self.job.finished else ():
+            self.stop(worker, list(worker.running))
         assert not (self.job.failure or self.job.quarantined)
         return self.now if self.job.finished else math.inf
 
@@ -147,7 +152,7 @@ class Timed:
             *tasks, probe = tasks
             self.probe(worker, probe)
         known, worker.tasks = worker.tasks, {task.id: task for task in tasks}
-        worker.running = {each for each in worker.running if each[0] in worker.tasks}
+        self.stop(worker, [each for each in worker.running if each[0] not in worker.tasks])
         worker.ended = {number: each for number, each in worker.ended.items() if number in worker.tasks}
         worker.call, worker.report_delay_s = next(self.count), report_delay_s
         for outcome, ended_at in worker.ended.values():
@@ -178,10 +183,10 @@ class Timed:
             parity = self.parity_under_way(worker) if task.priority < IDLE_TIME else []
             if len(worker.running) - len(parity) >= worker.view.threads:
                 break
-            worker.running.add((task.id, task.stripe))
             worker.begun.append(task)
             seconds = self.timing.product_s * self.price(task) * self.slowness(worker)
             seconds *= random.Random(task.stripe * 4096 + task.point).uniform(0.9, 1.1)
+            worker.running[task.id, task.stripe] = self.now, seconds
             if parity and len(worker.running) > worker.view.threads:
                 worker.paused_s[parity[0]] += seconds
             if worker.failing:
@@ -190,6 +195,10 @@ class Timed:
                 self.at(
                     max(0, worker.inputs_at - self.now) + seconds, self.end, worker, task, {"wall_s": seconds}
                 )
+
+    def stop(self, worker, products):
+        for began, seconds in map(worker.running.pop, products):
+            self.cpu_s += min(seconds, min(self.now, worker.stalled_at) - began)
 
     def price(self, task):
         return self.plan.relative_price(task.point)
@@ -221,6 +230,7 @@ class Timed:
         self.made.add((task.id, task.stripe, "begun"))
         worker.begun.append(task)
         seconds = self.timing.check_s / (1 if self.plan.systematic else 2) * self.slowness(worker)
+        self.cpu_s += seconds
         worker.checking_until = max(self.now, worker.checking_until) + seconds / worker.view.threads
         for each in self.parity_under_way(worker) if self.checks_take_cores else ():
             worker.paused_s[each] += seconds / worker.view.threads
@@ -267,7 +277,7 @@ class Timed:
             for each in self.waiting.pop((task.id, task.stripe), ()):
                 self.at(LATENCY_S, self.fetch, *each)
         if isinstance(task, Multiply):
-            worker.running.remove((task.id, task.stripe))
+            self.stop(worker, [(task.id, task.stripe)])
             self.multiply(worker)
 
     def plan_report(self, worker, outcome, ended_at):

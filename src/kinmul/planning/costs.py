@@ -35,6 +35,7 @@ OWNER_S = 0.0004  # what a task costs the job's owner, which has one core: to de
 SLOT_S = 0.0008  # the driver calls the workers one after another
 CONNECT_S = 0.02  # a TLS handshake, on machines that are busy with many others
 JOB_S = 0.04
+ROUND_TRIP_S = 0.06  # from a report to the next assignment, when the driver is busy
 ENTRY_BYTES = 1.3  # of a compressed tile
 COMPRESSED = 0.8  # of an input chunk's packed size, with common variants; with rare ones it is 0.52
 # Every plan is priced as if this share of its rows had to be fetched. A plan must not depend on what is
@@ -207,6 +208,16 @@ def spare_slowness(plan: Plan, times: Timing) -> float:
     return 1 if outruns_spares(plan, times) else 1 / max(1 - _checking(plan, times), 1 / SLOWEST_SPARE)
 
 
+def parity_pays(plan: Plan, times: Timing) -> bool:
+    """Whether a grid's parity is made and decoded before a repeat, which is cheaper, could be ordered.
+
+    A code that the user named always has its parity. See journal/the-code-comes-free.md.
+    """
+    parity_s = plan.relative_price(plan.needed) * PARITY_DEARER * (times.product_s - TASK_S)
+    has_parity = plan.scheme == "polynomial" and plan.workers > plan.needed
+    return has_parity and (plan.pinned or parity_s + times.check_s < ROUND_TRIP_S)
+
+
 def outruns_spares(plan: Plan, times: Timing) -> bool:
     """Whether a grid makes tiles faster than its spares can check them, as it does with few markers."""
     return _checking(plan, times) > 1
@@ -278,7 +289,7 @@ def predict(plan: Plan, capacity: Capacity, *, discounted: bool = False) -> Fore
     cold_s = seconds + COLD_FETCHES * fetched / capacity.link_bytes_s
     effort = tiles * (times.product_s + times.check_s) * capacity.core_rate
     stall = REPEATED
-    if plan.scheme == "polynomial" and spares and waves * threads >= stripes:  # the spares have only parity
+    if parity_pays(plan, times) and waves * threads >= stripes:  # the spares have only parity
         stall = min(stall, max(0, plan.relative_price(plan.needed) * PARITY_DEARER - waves))
     return Forecast(seconds, cpu_s, int(moved), table_bytes, work, cold_s, effort, stall * times.product_s)
 

@@ -47,7 +47,6 @@ REPORT_SHARE, LONGEST_REPORT_DELAY_S = 0.12, 1.0
 LONGEST_BATCH_S = 2.0  # about what a lost task costs
 OWNER_SHARE = 0.1  # of its core, that a long job should leave its owner to need. It has other jobs too
 HURRY_S = 10.0  # a job with more time left can wait to hear whether a silent worker is down
-ROUND_TRIP_S = 0.06  # from a report to the next assignment, when the driver is busy
 
 
 class JobScheduler:
@@ -82,6 +81,7 @@ class JobScheduler:
         timing = costs.timing(plan, live)
         self._product_s, state.spare_slowness = timing.product_s, costs.spare_slowness(plan, timing)
         state.all_check = costs.outruns_spares(plan, timing)
+        state.with_parity = costs.parity_pays(plan, timing)
         self._lateness = Lateness(state, 2 * timing.product_s, 2 * timing.check_s, 2 * timing.first_fetch_s)
         longest_s = max(LONGEST_BATCH_S, costs.shortest_batch_s(plan) / OWNER_SHARE)
         most = min(largest_batch(plan, typical), typical.threads * max(1, int(longest_s / timing.product_s)))
@@ -162,7 +162,7 @@ class JobScheduler:
             and slot.group
             and not slot.group.backlog(self.plan.needed)
         ):
-            return max(delay_s, ROUND_TRIP_S)
+            return max(delay_s, costs.ROUND_TRIP_S)
         return delay_s
 
     @property
@@ -370,7 +370,7 @@ class JobScheduler:
             self._lateness.hung.clear()
             for each in state.instructions.commit:
                 self._products.note_size(each)
-        ahead_s = self.report_delay_s() + ROUND_TRIP_S
+        ahead_s = self.report_delay_s() + costs.ROUND_TRIP_S
         self._products.depth = min(DEEPEST_QUEUE, 1 + math.ceil(ahead_s / self._product_s))
         while state.underfilled or state.unsettled:
             touched = [slot.group for slot in state.underfilled] + [each.group for each in state.unsettled]

@@ -2,8 +2,8 @@
 
 Each coding group has a region of the table, and each of its first pq members answers the region's stripes at
 its own point. The others are spares, which hold every block of the region. A spare takes ordinary work from
-whichever member is behind. Once all of that is dealt, it gets the parity of the group's last wave, which uses
-its cores only while nothing else wants them. In a textbook code all points are alike, and parity goes first.
+whichever member is behind. Once all of that is dealt, it gets the parity of the group's last wave, unless a
+repeat would end sooner (`costs.parity_pays`). In a textbook code all points are alike, and parity goes first.
 """
 
 import heapq
@@ -80,7 +80,7 @@ class Products:
             if self._has_room(slot) and self._deal_one(slot, may_open):
                 heapq.heappush(turns, (slot.queued / slot.power, slot.point, slot.index))
         for group in dict.fromkeys(slot.group for slot in slots):
-            if group and group.parity and not any(group.queues[: self._plan.needed]):
+            if group and state.with_parity and not any(group.queues[: self._plan.needed]):
                 self._deal_parity(group)
 
     def repeat_lost(self, stripe: Stripe, *, late: bool = True) -> bool:
@@ -279,7 +279,7 @@ class Products:
     def _saves_a_round(self, slot: Slot, group: Group, spares: list[Slot], point: int) -> bool:
         """Whether the spares can take the grid's whole last round, and this one the point's next batch.
 
-        If not, their time is better spent on parity.
+        If not, the job would end no sooner, and perhaps a round later, since a spare also has to check.
         """
         grid = zip(group.members, group.queues[: self._plan.needed], strict=False)
         loads = {owner: size_of(queue) + owner.queued for owner, queue in grid if owner}
