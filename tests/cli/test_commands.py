@@ -133,18 +133,18 @@ def test_users_share_cohorts_and_lose_their_tokens(kinmul):
 
 
 def test_an_administrator_sees_anybodys_job_and_usage_but_no_result(kinmul):
-    eve, joe = ({"KINMUL_TOKEN": kinmul("user", "add", name).stdout.strip()} for name in ("eve", "joe"))
-    job = kinmul("submit", "york.bed", "--wait", **eve).stdout.strip()
+    una, vic = ({"KINMUL_TOKEN": kinmul("user", "add", name).stdout.strip()} for name in ("una", "vic"))
+    job = kinmul("submit", "york.bed", "--wait", **una).stdout.strip()
     report = json.loads(kinmul("status", job, "--wait", "--json").stdout)
-    assert (report["user"], report["state"]) == ("eve", "done")
-    kinmul("status", job, status=1, **joe)
+    assert (report["user"], report["state"]) == ("una", "done")
+    kinmul("status", job, status=1, **vic)
     kinmul("fetch", job, "--out", "hers.npy", status=1)
-    kinmul("delete", job, **eve)
+    kinmul("delete", job, **una)
     used = {each["user"]: each for each in json.loads(kinmul("usage", "--json").stdout)}
-    assert (used["eve"]["jobs"], used["joe"]["jobs"]) == (1, 0) and used["eve"]["stored_bytes"] > 0
-    assert used["eve"]["cpu_s"] == pytest.approx(sum(report["cpu_s"].values()))
-    own = kinmul("usage", **joe).stdout
-    assert "joe" in own and "eve" not in own
+    assert (used["una"]["jobs"], used["vic"]["jobs"]) == (1, 0) and used["una"]["stored_bytes"] > 0
+    assert used["una"]["cpu_s"] == pytest.approx(sum(report["cpu_s"].values()))
+    own = kinmul("usage", **vic).stdout
+    assert "vic" in own and "una" not in own
 
 
 def test_a_share_or_a_group_with_a_misspelt_name_gives_nobody_anything(kinmul):

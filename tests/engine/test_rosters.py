@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 from msgspec.structs import replace
 
-from kinmul.config import External, Node
+from kinmul.config import Node
 from kinmul.engine import client
 from kinmul.engine.messages import RosterChanges
 from kinmul.ops import configure
@@ -21,23 +21,6 @@ def member(name: str) -> Member:
 def hear(engine: client.Engine, driver: str, changes: RosterChanges) -> None:
     engine._rosters.setdefault(driver, client._Roster()).apply(changes)
     engine._note_change()
-
-
-def test_a_lost_worker_is_forgotten_only_after_a_driver_has_missed_it_for_long(monkeypatch):
-    clock = SimpleNamespace(now=0.0)
-    monkeypatch.setattr(client, "time", SimpleNamespace(monotonic=lambda: clock.now))
-    engine = client.Engine(replace(configure.fresh([]), external=External(ray_address="ray:6379")), NODE)
-    running, lost = members = [member("running"), member("lost")]
-
-    def departed_after(seconds: float) -> list[Member]:
-        clock.now += seconds
-        return engine.departed(members)
-
-    assert departed_after(0) == departed_after(10 * client.FORGET_S) == []  # the head is away
-
-    hear(engine, "driver", RosterChanges([running]))
-    assert departed_after(0) == departed_after(client.FORGET_S - 1) == []
-    assert departed_after(1) == [lost]
 
 
 def test_a_head_that_was_cut_off_does_not_bring_back_workers_that_have_moved():

@@ -43,10 +43,11 @@ async def worker(stack, machine, routes=None, config=CONFIG, **fields):
     )
 
 
-async def recorded(stack, *pool, left=()):
+async def recorded(stack, *pool, left=(), silent=()):
     """What the ledger is told once the store has the chunk."""
     ledger, members = AsyncMock(), AsyncMock()
     members.all.return_value, members.machines.return_value = pool, {*left, *(each.machine for each in pool)}
+    members.silent.return_value = set(silent)
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(uploading, "UploadChunks", lambda *_: ledger)
         patch.setattr(uploading, "ChunkWriter", lambda _: AsyncMock())
@@ -90,6 +91,12 @@ async def test_only_a_trusted_worker_on_another_machine_is_asked(stack):
     fit = await worker(stack, "there")
     assert await recorded(stack, *unfit, fit) == [CountedChunk(0, DIGEST, 8, 1000)]
     assert fit.inputs.adopt.called and not any(each.inputs.adopt.called for each in unfit)
+
+
+async def test_no_chunk_is_offered_to_a_worker_that_the_coordinators_do_not_hear(stack):
+    *silent, heard = [await worker(stack, "there") for _ in range(12)]
+    assert await recorded(stack, *silent, heard, silent=[each.name for each in silent])
+    assert not any(each.inputs.adopt.called for each in silent)
 
 
 async def test_the_gateways_own_machine_counts_again_only_if_the_pool_has_no_other(stack):

@@ -149,5 +149,5 @@ async def test_releasing_a_worker_that_only_a_restore_has_listed_adds_no_machine
     desk.server.sql("DELETE FROM machines WHERE worker = 'checker'")  # as a restore leaves it
     key = await ledger.users.issue_key()
     assert await ledger.members.release("checker", key) and await ledger.members.release("checker", key)
-    assert not await ledger.members.release("one") and not await ledger.members.release("nobody")
+    assert await ledger.members.release("one") and not await ledger.members.release("nobody")
     assert {each.machine for each in await ledger.members.all()} == await ledger.members.machines() == {"one"}

@@ -161,14 +161,14 @@ def _worker_row(worker: models.WorkerInfo) -> tuple[object, ...]:
 
 @workers.command()
 def drain(name: Name, json: options.Json = False) -> None:
-    """Give a worker no new work."""
+    """Give a worker, or all the workers of a machine, no new work."""
     connect().drain_worker(name)
     confirm(f"{name} is draining.", {"name": name, "draining": True}, json)
 
 
 @workers.command()
 def release(name: Name, json: options.Json = False) -> None:
-    """End a worker's quarantine or draining."""
+    """End a worker's quarantine or draining, or the draining of a machine."""
     connect().release_worker(name)
     confirm(f"{name} takes work again.", {"name": name, "released": True}, json)
 

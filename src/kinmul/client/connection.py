@@ -629,11 +629,11 @@ class Client:
         self._service.change("DELETE", path_of("users", name) + "/data")
 
     def drain_worker(self, name: str) -> None:
-        """Gives a worker no new work until it is released."""
+        """Gives a worker, or all the workers of a machine, no new work until it is released."""
         self._service.change("POST", path_of("workers", name) + "/drain")
 
     def release_worker(self, name: str) -> None:
-        """Ends a worker's quarantine or draining."""
+        """Ends a worker's quarantine or draining, or the draining of a machine."""
         self._service.change("POST", path_of("workers", name) + "/release")
 
     def forget_worker(self, name: str) -> None:

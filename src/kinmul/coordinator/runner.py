@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from kinmul.analyses.steps.interface import Analysis
 from kinmul.config import Config
+from kinmul.coordinator import attendance
 from kinmul.coordinator.cohorts.confirming import Confirmer
 from kinmul.coordinator.cohorts.deriving import Deriver
 from kinmul.coordinator.jobs import adopting
@@ -74,6 +75,7 @@ class Runner:
         self._registered: set[str] = set()  # actors that this coordinator has told the ledger of
         self._pool = Pool(name, engine, config.worker.link_bytes_s)
         stores = len(config.nodes_of("store")) / len(config.nodes_of("coordinator"))
+        self._take_attendance = partial(attendance.take, config, self._pool, engine, ledger.members)
         self.confirmer = Confirmer(self._pool, engine, store, stores, ledger.members)
         self.selector = Selector(self._pool, engine)
         self.sampler = Sampler(self._pool, engine)
@@ -95,6 +97,7 @@ class Runner:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
             group.create_task(repeat(self._follow_engine, lambda: 0))
+            group.create_task(repeat(self._take_attendance, lambda: 1))
             group.create_task(repeat(self._record_members, lambda: 0.25 + len(self._pool.sessions) / 400))
             group.create_task(repeat(self._renew, lambda: RENEW_EVERY_S))
             group.create_task(repeat(self._watch_leases, lambda: CLAIM_EVERY_S))

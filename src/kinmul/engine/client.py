@@ -28,8 +28,6 @@ log = logging.getLogger(__name__)
 
 CALL_S = 12.0  # for an answer, beyond the time for which the worker may hold it back
 RECONNECT_S = 0.3
-# Ray's nodes take up to a minute to notice that their head has restarted. Jobs are not refused meanwhile.
-FORGET_S = 120.0
 
 _decode_changes = msgspec.msgpack.Decoder(RosterChanges).decode
 
@@ -67,7 +65,6 @@ class Engine:
         self._members: dict[str, Member] | None = None  # until something changes
         self._lines: dict[str, calls.Line] = {}  # by actor
         self._dialling = asyncio.Lock()
-        self._missing_since: dict[str, float] = {}  # by actor, while a driver answers
 
     @property
     def ready(self) -> bool:
@@ -91,15 +88,8 @@ class Engine:
         return self._members
 
     def departed(self, members: Iterable[Member]) -> list[Member]:
-        """The members that have left on purpose.
-
-        On an operator's own Ray nobody announces that, so a worker that is missing for `FORGET_S` counts too.
-        """
-        left, running, members, now = self._left(), self.members, list(members), time.monotonic()
-        watching = bool(self._config.external.ray_address and self._rosters)
-        missing = (each.actor for each in members if watching and each.name not in running)
-        self._missing_since = {actor: self._missing_since.get(actor, now) for actor in missing}
-        left |= {actor for actor, since in self._missing_since.items() if now - since >= FORGET_S}
+        """The members that have left on purpose."""
+        left = self._left()
         return [each for each in members if each.actor in left or each.node_start in left]
 
     def route_to(self, members: Iterable[Member]) -> None:

@@ -68,7 +68,6 @@ class Keepers:
             elsewhere = [each for each in pool if each.machine != self._machine]
             if pool and not elsewhere and await self._members.machines() == {self._machine}:
                 elsewhere = pool  # and not merely because the other machines have left
-            self._counters = {
-                each.name for each in elsewhere if each.quarantined is None and not each.draining
-            }
+            able = {each.name for each in elsewhere if each.quarantined is None and not each.draining}
+            self._counters = able - await self._members.silent()
             self._listed_until = time.monotonic() + POOL_FOR_S * bool(pool)

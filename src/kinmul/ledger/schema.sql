@@ -604,7 +604,8 @@ CREATE TABLE members (
     registered_at timestamp with time zone DEFAULT now() NOT NULL,
     pid integer DEFAULT 0 NOT NULL,
     node_start text DEFAULT ''::text NOT NULL,
-    rack text DEFAULT ''::text NOT NULL
+    rack text DEFAULT ''::text NOT NULL,
+    silent_since timestamp with time zone
 );
 
 CREATE TABLE migrations (

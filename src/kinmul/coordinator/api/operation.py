@@ -10,7 +10,7 @@ from fastapi import APIRouter, Header, Response
 from prometheus_client import CONTENT_TYPE_LATEST
 
 import kinmul
-from kinmul.coordinator.service import Caller, Reference, Served, not_found, require_admin
+from kinmul.coordinator.service import Caller, Reference, Served, require_admin
 from kinmul.errors import Refused, Unavailable
 from kinmul.ledger.access.users import User
 from kinmul.net import certificates
@@ -77,7 +77,7 @@ async def list_workers(service: Served) -> list[models.WorkerInfo]:
 async def release_worker(
     name: Reference, user: Caller, service: Served, key: models.Key | None = None
 ) -> None:
-    """Ends a worker's quarantine or draining."""
+    """Ends a worker's quarantine or draining, or the draining of a machine."""
     require_admin(user)
     _record(user, "released", name, await service.ledger.members.release(name, key))
     service.runner.worker_released(name)
@@ -85,7 +85,7 @@ async def release_worker(
 
 @router.post("/v1/workers/{name}/drain", status_code=204)
 async def drain_worker(name: Reference, user: Caller, service: Served, key: models.Key | None = None) -> None:
-    """Gives the worker no new work."""
+    """Gives a worker, or all the workers of a machine, no new work."""
     require_admin(user)
     _record(user, "drained", name, await service.ledger.members.drain(name, key))
 
@@ -101,7 +101,7 @@ async def forget_worker(
 
 def _record(user: User, action: str, name: str, found: bool) -> None:
     if not found:
-        raise not_found("worker", name)
+        raise Refused("not-found", f"no worker or machine is called {name!r}; see `kinmul workers`")
     log.info("%s %s the worker %s", user.name, action, name)
 
 

@@ -38,12 +38,26 @@ SELECT {", ".join(_TOLD)}, coalesce(
 FROM told ORDER BY name
 ON CONFLICT (name) DO UPDATE
 SET {", ".join(f"{name} = excluded.{name}" for name in _TOLD)}, registered_at = now(),
+    silent_since = NULL,
     quarantined = coalesce(members.quarantined, excluded.quarantined),
     draining = members.draining AND members.node_start = excluded.node_start;
 INSERT INTO machines
 SELECT name, machine FROM json_populate_recordset(NULL::members, %(members)s::json)
 UNION SELECT machine, machine FROM unnest(%(apart)s::text[]) AS machine ORDER BY 1
 ON CONFLICT (worker) DO UPDATE SET machine = excluded.machine
+"""
+# A quarantine or a draining is an order about the worker, and must outlast its absence. Its machine is
+# remembered in any case. Locked rows are left for the next call, so this never deadlocks with a registration.
+_NOTE_SILENCE = """
+UPDATE members SET silent_since = CASE WHEN silent_since IS NULL THEN now() END WHERE name = ANY (ARRAY(
+    SELECT name FROM members
+    WHERE name = ANY (CASE WHEN silent_since IS NULL THEN %(silent)s::text[] ELSE %(heard)s::text[] END)
+    FOR UPDATE SKIP LOCKED));
+DELETE FROM members WHERE name = ANY (ARRAY(
+    SELECT name FROM members WHERE name = ANY (%(gone)s::text[]) AND quarantined IS NULL AND NOT draining
+        AND silent_since < now() - make_interval(secs => %(after_s)s)
+    FOR UPDATE SKIP LOCKED))
+RETURNING name
 """
 _MACHINES = "SELECT DISTINCT machine FROM machines"
 _LEFT = f"{_MACHINES} EXCEPT SELECT machine FROM members ORDER BY machine"
@@ -111,6 +125,20 @@ class Members:
         """All that the pool has had, except those whose workers an administrator has forgotten."""
         return {row["machine"] for row in await self._database.run(_MACHINES, confirm=False)}
 
+    async def silent(self) -> set[str]:
+        """The names of those that the coordinators do not hear."""
+        rows = await self._database.run(
+            "SELECT name FROM members WHERE silent_since IS NOT NULL", confirm=False
+        )
+        return {row["name"] for row in rows}
+
+    async def note_silence(
+        self, heard: list[str], silent: list[str], gone: list[str], after_s: float
+    ) -> list[str]:
+        """Records who answers. Unlists and returns those of `gone` that nobody has heard for `after_s`."""
+        values = {"heard": heard, "silent": silent, "gone": gone, "after_s": after_s}
+        return [row["name"] for row in await self._database.run(_NOTE_SILENCE, values, confirm=False)]
+
     async def register(self, members: Sequence[Member], running: Collection[Member] = ()) -> None:
         """Restarting a worker's node ends its draining, but never its quarantine.
 
@@ -140,12 +168,17 @@ class Members:
         )
 
     async def release(self, name: str, key: str | None = None) -> bool:
-        """One that only a restore has listed leaves the list, or jobs would wait for its machine."""
+        """Ends a worker's quarantine and draining. For a machine, it ends only its workers' draining.
+
+        One that only a restore has listed leaves the list, or jobs would wait for its machine.
+        """
         if not await self._database.run(_REMEMBERED, {"name": name}):
             return await self.forget(name, key)
-        return await self._change("UPDATE members SET quarantined = NULL, draining = false", name, key)
+        lifted = "quarantined = CASE WHEN name <> %(name)s THEN quarantined END"
+        return await self._change(f"UPDATE members SET {lifted}, draining = false", name, key)
 
     async def drain(self, name: str, key: str | None = None) -> bool:
+        """Gives a worker, or all the workers of a machine, no new work."""
         return await self._change("UPDATE members SET draining = true", name, key)
 
     async def forget(self, name: str, key: str | None = None) -> bool:
@@ -157,15 +190,16 @@ class Members:
         return True
 
     async def _change(self, update: str, name: str, key: str | None) -> bool:
-        """False if there is no such worker. Nothing changes if `key` was used before."""
-        values = {"name": name, "key": key}
-        found = await self._database.run("SELECT machine FROM members WHERE name = %(name)s", values)
+        """False if there is no such worker or machine. Nothing changes if `key` was used before."""
+        values, meant = {"name": name, "key": key}, "%(name)s IN (name, machine)"
+        found = await self._database.run(f"SELECT name, machine FROM members WHERE {meant}", values)
         if not found:
             return False
-        # Forgetting its machine would undo this change, so earlier keys for that are void.
-        if slots := {slot_of(ADMINISTRATORS, found[0]["machine"])} - {slot_of(ADMINISTRATORS, name)}:
+        # A late change of the machine would undo one of its worker, or the reverse. So earlier keys are void.
+        related = {slot_of(ADMINISTRATORS, each) for row in found for each in (row["name"], row["machine"])}
+        if slots := related - {slot_of(ADMINISTRATORS, name)}:
             await self._database.run(overtake(slots))
-        await change(self._database, ADMINISTRATORS, name, once(f"{update} WHERE name = %(name)s"), values)
+        await change(self._database, ADMINISTRATORS, name, once(f"{update} WHERE {meant}"), values)
         return True
 
 
