@@ -1,6 +1,6 @@
 # N162: An account on a cluster's own machine can use up the ledger's connections
 
-Status: open. Found while N17 was fixed.
+Status: a stated limit. Found while N17 was fixed.
 
 **How it showed.** On a replicated cluster, 200 half-sent greetings to PostgreSQL took 200 processes and 26 MiB. 300 half-sent requests to a Ceph gateway,
 a monitor, an OSD or Ray's head took 300 descriptors and 4 to 7 MiB each. Ceph's gateway did not keep the bodies of forged or unsigned requests: 20 or 30
@@ -18,9 +18,10 @@ and Ray's to the pool as well. A store's S3 port takes 2,048 connections from on
 so their networks must be named. Taking every private network for the pool's would have let in the researchers too. Closing all the ports that a worker might
 choose, up to 9999, would have closed 8080 and 9100 for other programs, so the rules end at 7999. Accounts on the cluster's own machines are not kept out.
 
-**What is left to try.** nftables can also tell local accounts apart (`meta skuid`), if `init` is told which ones run the nodes. `kinmul up` has no root for that.
+The only ledger of `kinmul up` now has no port, and its socket is in a folder that no other account may enter.
 
-**Test.** `tests/deploy/test_firewall.py` runs a job on four network namespaces that have loaded the rules, and tries every listening port from a fifth.
-`tests/open_bugs/test_local_strangers.py` shows what is left, and is expected to fail.
+**Why the rest stays.** nftables could tell local accounts apart (`meta skuid`). But a local account can use up memory or processes just as well, so that would protect nothing.
+
+**Test.** `tests/deploy/test_firewall.py` runs a job on four network namespaces that have loaded the rules, and tries every listening port from a fifth. `tests/ops/test_ledger_access.py` tests the socket.
 
 **For users.** Load `cluster.nft` on every machine.

@@ -1,6 +1,6 @@
 # R20: A user who comes under a public name gets only one gateway
 
-Status: open. Found by a testing model.
+Status: fixed. Found by a testing model.
 
 **How it showed.** Not shown; read from the code after N905.
 
@@ -9,6 +9,6 @@ Status: open. Found by a testing model.
 **What was weighed.** Coordinators could tell each other the names under which they are called. But with a wildcard certificate, one user could then send
 everybody's uploads to another host of the institute. The certificate's other names would not say which is whose, and a signature holds for one gateway.
 
-**What is left to try.** Let a client whose gateways are all silent ask another coordinator for URLs.
+**Fix.** A coordinator refuses to start if there are several gateways, the certificate names none of them, and that setting is absent.
 
-**Test.** `tests/net/test_own_certificate.py`, expected to fail. With that setting, as the manual asks, it passes.
+**Test.** `tests/net/test_own_certificate.py`.

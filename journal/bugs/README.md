@@ -7,16 +7,16 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
-| N1138 | [A job waits until something is deleted if later uploads take its room](N1138-a-job-waits-for-room-until-something-is-deleted.md) | a reviewing model |
-| N162 | [An account on a cluster's own machine can use up the ledger's connections](N162-other-programs-ports-are-unbounded.md) | a testing model |
-| N1200 | [Without `--tls`, a relay at a stopped ledger's port can read and change what coordinators ask](N1200-the-bundled-ledger-speaks-no-tls.md) | a reviewing model |
-| R20 | [A user who comes under a public name gets only one gateway](R20-public-names-get-one-gateway.md) | a testing model |
 | N1424 | [One stalled worker can make a job of a fraction of a second take 44% longer](N1424-a-stall-costs-a-short-job-over-a-quarter.md) | a reviewing model |
 
 ## Settled
 
 | | bug | found by |
 | --- | --- | --- |
+| N1138 | [A job waits until something is deleted if later uploads take its room](N1138-a-job-waits-for-room-until-something-is-deleted.md) | a reviewing model |
+| N162 | [An account on a cluster's own machine can use up the ledger's connections](N162-other-programs-ports-are-unbounded.md) | a testing model |
+| R20 | [A user who comes under a public name gets only one gateway](R20-public-names-get-one-gateway.md) | a testing model |
+| N1200 | [Without `--tls`, a relay at a stopped ledger's port can read and change what coordinators ask](N1200-the-bundled-ledger-speaks-no-tls.md) | a reviewing model |
 | N1202 | [Whoever takes over a worker can read and delete the whole store, and run code on the other workers](N1202-a-worker-holds-the-stores-key.md) | a reviewing model |
 | N1201 | [After a power cut, a store of four or more nodes waits for every node](N1201-a-larger-store-waits-for-every-node.md) | a reviewing model |
 | N1664 | [Two store nodes that were stopped in turn may wait for the third](N1664-store-nodes-that-were-stopped-in-turn.md) | a testing model |

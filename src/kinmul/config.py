@@ -235,6 +235,12 @@ class Config(Section, frozen=True, kw_only=True):
     shared_machines: bool = False  # the services run beside the workers, as `kinmul init --machines` has them
     tls: Tls | None = None  # for the API, the gateways, the ledger and the store; see `net/tls.py`
     pool_tls: Tls | None = None  # for Ray and the workers; each node is issued its own when it starts
+    # `init` sets this under --no-tls if the ledger is beyond loopback. It is off for a cluster that was made
+    # without it, whose PostgreSQL has no TLS. See journal/the-ledger-is-not-overheard.md.
+    ledger_tls: bool = False
+    ledger_socket: str = (
+        ""  # the folder of the only ledger's Unix socket, which `up` sets. It has no port then
+    )
     worker: WorkerSettings = WorkerSettings()
     store: StoreSettings = StoreSettings()
     policy: PolicySettings = PolicySettings()
@@ -249,6 +255,8 @@ class Config(Section, frozen=True, kw_only=True):
             self,
             secrets=Secrets(ray_token=self.secrets.ray_token, pool_key=self.secrets.pool_key),
             tls=self.tls and Tls(authority=self.tls.authority),
+            ledger_tls=False,
+            ledger_socket="",
             external=replace(self.external, ledger_dsn="", store_credentials_command=()),
         )
 

@@ -11,7 +11,8 @@ from kinmul.coordinator.results.gateways import Gateways
 from kinmul.net import tls
 from kinmul.net.certificates import new_authority
 from kinmul.ops import layout
-from tests.open_bugs.marker import BugShows, open_bug
+from kinmul.supervision.private_files import save_config
+from tests.client.support import run
 
 ROLES = "head", "ledger", "store", "etcd", "gateway"
 
@@ -83,7 +84,12 @@ async def test_a_user_is_sent_to_every_gateway_whose_public_address_is_set(tmp_p
     assert await gateways_for(tmp_path, ["one", "two"], "one", public) == list(public)
 
 
-@open_bug("R20")
-async def test_also_if_it_is_not_set(tmp_path):
-    if await gateways_for(tmp_path, ["one", "two"], "one") == ["https://one:7002"]:
-        raise BugShows
+def test_without_that_setting_a_certificate_that_names_no_gateway_is_refused(tmp_path):
+    """R20."""
+    config, _ = configured(tmp_path, ["s1", "s2"], ["one", "two"])
+    save_config(config, path := tmp_path / "cluster.toml")
+    argv = ["node", "coordinator", "--name", "coordinator-0", "--config", path, "--dir", tmp_path / "node"]
+    assert "external.gateway_urls" in run({}, *argv, status=1).stderr
+    tls.require_public_gateways(replace(config, external=replace(config.external, gateway_urls=("a", "b"))))
+    for coordinators, names in (["s1", "s2"], ["s1"]), (["s1"], ["one"]):
+        tls.require_public_gateways(configured(tmp_path, coordinators, names)[0])

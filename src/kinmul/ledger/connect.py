@@ -17,6 +17,7 @@ from kinmul import disks
 from kinmul.config import Config, Node
 from kinmul.errors import Unavailable
 from kinmul.ledger import session
+from kinmul.net import tls
 
 DATABASE = "kinmul"
 USER = "kinmul"
@@ -52,7 +53,7 @@ def dsn(config: Config) -> str:
 def dsn_of(config: Config, nodes: tuple[Node, ...]) -> str:
     """A connection string that takes the first of `nodes` that is the primary."""
     return make_conninfo(
-        host=",".join(node.host for node in nodes),
+        host=config.ledger_socket or ",".join(node.host for node in nodes),
         port=",".join(str(node.port) for node in nodes),
         dbname=DATABASE,
         user=USER,
@@ -89,9 +90,9 @@ def addresses(conninfo: str) -> list[dict[str, str]]:
 
 def _tls_options(config: Config) -> dict[str, str]:
     """Only the cluster's own nodes hold a certificate from its authority, so names need no checking."""
-    if config.tls is None:
+    if (credentials := tls.for_ledger(config)) is None or config.ledger_socket:
         return {"sslmode": "disable"}
-    return {"sslmode": "verify-ca", "sslrootcert": _as_file(config.tls.authority)}
+    return {"sslmode": "verify-ca", "sslrootcert": _as_file(credentials.authority)}
 
 
 @contextlib.contextmanager

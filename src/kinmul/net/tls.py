@@ -8,7 +8,7 @@ import ssl
 from functools import cache
 
 from kinmul import disks
-from kinmul.config import Config, Tls
+from kinmul.config import BadSetting, Config, Tls
 
 
 class PoolContext(ssl.SSLContext):
@@ -23,6 +23,13 @@ def for_ray(config: Config, host: str = "127.0.0.1") -> Tls:
 def for_store(config: Config, host: str = "127.0.0.1") -> Tls:
     """For the bundled store's node at `host`. Its callers need only the authority."""
     return config.tls or _self_issued(f"store {config.secrets.store_secret_key}", host)
+
+
+def for_ledger(config: Config) -> Tls | None:
+    """For PostgreSQL, which does without TLS only on loopback. Its callers need only the authority."""
+    if config.tls or not config.ledger_tls:
+        return config.tls
+    return _self_issued(f"ledger {config.secrets.ledger_password}", "127.0.0.1")
 
 
 def pool_context(config: Config, *, server: bool = False) -> PoolContext:
@@ -62,6 +69,20 @@ def api_context(config: Config, host: str) -> ssl.SSLContext | None:
     if not is_valid_for(config.tls.api_certificate_file, host):
         operators.set_servername_callback(choose)
     return operators
+
+
+def require_public_gateways(config: Config) -> None:
+    """Refuses a certificate under which a user could reach only the gateway of the coordinator called."""
+    own = config.tls and not config.external.gateway_urls and config.tls.api_certificate_file
+    if not (own and config.gateways[1:]):
+        return
+    from kinmul.net.certificates import is_valid_for
+
+    if not any(is_valid_for(own, each.host) for each in config.gateways):
+        raise BadSetting(
+            f"{own} names none of the gateways' hosts, so transfers would depend on one gateway; give "
+            "their public addresses in external.gateway_urls"
+        )
 
 
 @cache

@@ -102,6 +102,8 @@ def _configuration(config: Config, path: Path) -> Iterator[str]:
             yield f"{host} means loopback here, which other machines cannot reach; correct /etc/hosts"
         if not config.tls:
             yield "genotypes and tokens cross the network in the clear; `kinmul init` without --no-tls"
+        if config.nodes_of("ledger") and not tls.for_ledger(config):
+            yield "the ledger is spoken to in the clear; restore its backup into a new cluster"
     if config.tls and config.tls.certificate:
         end = x509.load_pem_x509_certificate(config.tls.certificate.encode()).not_valid_after_utc
         if end - datetime.datetime.now(datetime.UTC) < datetime.timedelta(days=60):
@@ -109,7 +111,8 @@ def _configuration(config: Config, path: Path) -> Iterator[str]:
 
 
 def _ports(config: Config) -> Iterator[str]:
-    listed = [node for node in config.nodes if node.role != "worker"]
+    without_port = ("worker", "ledger") if config.ledger_socket else ("worker",)
+    listed = [node for node in config.nodes if node.role not in without_port]
     for node in _unreachable(listed):
         yield (
             f"{node.name} does not listen at {node.host}:{node.port}; "

@@ -76,6 +76,8 @@ def on_this_machine(
     drivers = drivers or max((node.drivers for node in config.nodes), default=1)
     nodes = _placed(config, _without_external(config, counts), workers, drivers)
     config = replace(config, nodes=_in_racks(list(nodes), racks, config.nodes))
+    is_alone = len(config.nodes_of("ledger")) == 1
+    config = replace(config, ledger_socket=postgres.socket_folder(path.parent) if is_alone else "")
     _require_secrets_beyond_rays_reach(config)
     for node in config.nodes_of("store"):
         store_folders.require_usable(config, path.parent / node.name)
@@ -129,6 +131,8 @@ def on_machines(
     hosts = [node.host for node in config.nodes]
     if tls or (tls is None and not all(map(_is_loopback, hosts))):
         config = replace(config, tls=certificates.new_authority(config.cluster_id, [*hosts, *names]))
+    elif not all(_is_loopback(node.host) for node in config.nodes_of("ledger")):
+        config = replace(config, ledger_tls=True)
     config = configure.with_settings(config, settings)
     _require_valid(config)
     _require_secrets_beyond_rays_reach(config)

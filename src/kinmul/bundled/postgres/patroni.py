@@ -11,6 +11,7 @@ from kinmul.bundled.postgres.etcd import Etcd
 from kinmul.bundled.postgres.server import Server
 from kinmul.config import Config
 from kinmul.ledger.connect import SUPERUSER
+from kinmul.net.tls import for_ledger
 from kinmul.supervision.credentials import Credentials
 from kinmul.supervision.private_files import write_private
 
@@ -103,7 +104,7 @@ def configure(server: Server, credentials: Credentials, etcd: Etcd) -> Path:
 def account(server: Server) -> dict[str, str]:
     """How this node logs in to the others. Also writes the file that it names."""
     login = {"username": SUPERUSER, "password": server.config.secrets.ledger_password}
-    if tls := server.config.tls:
+    if tls := for_ledger(server.config):
         write_private(authority := server.directory / "authority.crt", tls.authority)
         login |= {"sslmode": "verify-ca", "sslrootcert": str(authority)}
     return login

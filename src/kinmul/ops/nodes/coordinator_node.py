@@ -6,6 +6,7 @@ from pathlib import Path
 
 from kinmul.config import Config, Node
 from kinmul.coordinator.jobs import watchdog
+from kinmul.net.tls import require_public_gateways
 from kinmul.ops.nodes import ray_node
 from kinmul.ops.nodes.gateway_node import holding_port
 from kinmul.ops.nodes.ray_node import Setup
@@ -16,6 +17,7 @@ log = logging.getLogger(__name__)
 
 def run(config: Config, node: Node, directory: Path) -> None:
     """Restarts the API if a job crashes it. Otherwise that job would bring down every coordinator in turn."""
+    require_public_gateways(config)
     config = ray_node.self_certified(config, node)
     setup = Setup(config, node, str(directory), node_start=secrets.token_hex(16))
     others = {"gateway": setup}

@@ -24,6 +24,8 @@ def run(config: Config, node: Node, directory: Path) -> None:
             with contextlib.suppress(Stopping):
                 _run_alone(server, children)
             children.stop_all()
+            with contextlib.suppress(OSError):
+                os.rmdir(config.ledger_socket)
             damage.examine_commit_log(server)
         else:
             from kinmul.bundled.postgres.replica import Replica
