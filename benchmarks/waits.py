@@ -18,17 +18,21 @@ def main() -> None:
     parser.add_argument("logs", type=Path, nargs="+")
     parser.add_argument("--most-cpu", type=float, default=5, help="seconds, of a job that counts as small")
     parser.add_argument("--window", type=span, default=(0, math.inf), metavar="FROM:TO", help="Unix times")
+    parser.add_argument("--slowest", type=float, default=1, help="the share of the small jobs to sum up")
     asked, jobs, groups = parser.parse_args(), defaultdict(list), defaultdict(list)
     for task in (json.loads(line) for path in asked.logs for line in path.read_text().splitlines()):
         jobs[task["job"]].append(task)
-    for tasks in jobs.values():
-        is_small = sum(task["waits"]["cpu"] for task in tasks) <= asked.most_cpu
-        if is_small and asked.window[0] <= tasks[0]["began"] <= asked.window[1]:
-            for kind in "Multiply", "Check":
-                groups[kind] += (
-                    own := sorted((t for t in tasks if t["kind"] == kind), key=lambda t: t["ended"])
-                )
-                groups[f"last {kind}"] += own[-1:]
+    small = [
+        tasks
+        for tasks in jobs.values()
+        if sum(task["waits"]["cpu"] for task in tasks) <= asked.most_cpu
+        and asked.window[0] <= tasks[0]["began"] <= asked.window[1]
+    ]
+    small.sort(key=lambda tasks: min(t["began"] for t in tasks) - max(t["ended"] for t in tasks))
+    for tasks in small[: math.ceil(asked.slowest * len(small))]:
+        for kind in "Multiply", "Check":
+            groups[kind] += (own := sorted((t for t in tasks if t["kind"] == kind), key=lambda t: t["ended"]))
+            groups[f"last {kind}"] += own[-1:]
     print(f"{'ms: mean, p90':<15}tasks" + "".join(f"{stage:>11}" for stage in ("whole", *STAGES)))
     for name, tasks in groups.items():
         columns = [[task["ended"] - task["began"] for task in tasks]]
