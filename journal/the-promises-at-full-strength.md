@@ -34,7 +34,7 @@ We considered bringing the old pages back, which would have doubled the manual. 
 | A16 | nodes rejoin | back | failures.md | `ops/test_rejoining.py -k a_node_that_ray_has_dropped`, `ops/postgres_ha/test_etcd_members.py -k each_in_turn`, `store/test_catching_up.py -k an_emptied_node` |
 | A17 | refusals give numbers, in the same words, and only while true | back | using.md, promises.md 7, http.md | `api/test_upkeep.py -k the_quota_refuses_with_its_numbers`, `api/test_privacy.py -k what_is_not_yours`, `history/test_checker.py -k an_upload_may_be_refused` |
 | A18 | connections are bounded and shared | back | http.md | `ops/test_strangers.py -k half_sent_requests`, `api/test_turns.py -k another_user_is_served` |
-| A19 | small jobs pass at once | back; two gaps were closed later ([N1132](bugs/N1132-small-jobs-can-wait-behind-larger-ones.md)) | limits.md | `worker/test_priority.py -k a_product_is_paused`, `worker/test_priority.py -k a_transfer_gives_way`, `scheduling/test_fairness.py -k a_tiny_job_passes` |
+| A19 | small jobs pass at once | back; two gaps were closed later ([N1132](bugs/N1132-small-jobs-can-wait-behind-larger-ones.md)) | limits.md | `worker/test_priority.py -k a_product_is_paused`, `worker/test_link.py -k an_urgent_job`, `scheduling/test_fairness.py -k a_tiny_job_passes` |
 | A20 | room on Ceph | changed on purpose | capacity.md | `store/test_room.py -k replicas_refuse_once` |
 | A21 | data passes through gateways | changed on purpose | operating.md | `deploy/test_firewall.py -k a_job_runs_behind_the_rules` |
 | A22 | retries, withdrawals, and giving an upload up | back | http.md | `api/test_submissions.py -k a_key_outlasts_one_cohort`, `client/test_failures.py -k a_late_copy_of_a_refused`, `ledger/test_derived.py -k giving_up_an_upload` |

@@ -73,7 +73,7 @@ class Pool:
             name=name,
             drill=drill,
             inputs=Chunks(drill),
-            demand=Demand(1),
+            demand=Demand(),
             budget=budget,
             sketches=Recent(1 << 30),
             **threads,

@@ -17,10 +17,11 @@ from kinmul.planning.plan import CohortFacts
 from kinmul.pool.spreading import Homes
 from kinmul.protocol.tasks import Address
 from kinmul.worker import peers
-from kinmul.worker.inputs import fetching, neighbours
+from kinmul.worker.inputs import fetching
 from kinmul.worker.inputs import rows as inputs
 from kinmul.worker.inputs.cache import DiskCache
 from kinmul.worker.inputs.fetching import Fetcher
+from kinmul.worker.resources import link
 from kinmul.worker.resources.turns import Effort
 from tests import matrices
 from tests.cluster import running, wait_until
@@ -177,12 +178,17 @@ class Store:
         return chunks.expand(self.objects[digest], digest)
 
 
+def joined(stack, file):
+    return stack.enter_context(contextlib.closing(link.Link(file, inputs.TRANSFERS)))
+
+
 async def pool_of(stack, folder, store, size):
     pool, addresses = [], []
     for name in (f"worker-{n}" for n in range(size)):
         others = connect(stack)
         others.chunks = peers.Policy("peer", min_delay_s=60)  # backups would blur the counts
-        pool.append(inputs.Inputs(name, DiskCache(folder / name, 1 << 20), 1 << 20, others, store))
+        disk = DiskCache(folder / name, 1 << 20)
+        pool.append(inputs.Inputs(name, disk, 1 << 20, others, store, joined(stack, folder / f"{name}.link")))
         addresses.append(await serve(stack, name, pool[-1].answer, pool[-1].has))
     for each in pool:
         each.homes = Homes(addresses)
@@ -254,7 +260,7 @@ def sharing_a_cache(stack, folder, stores):
     caches = [folder / f"worker-{n}" for n in range(len(stores))]
     disks = [DiskCache(own, 1 << 20, lambda own=own: set(caches) - {own}) for own in caches]
     return [
-        inputs.Inputs("", disk, 1 << 20, connect(stack), store)
+        inputs.Inputs("", disk, 1 << 20, connect(stack), store, joined(stack, folder / "link"))
         for disk, store in zip(disks, stores, strict=True)
     ]
 
@@ -275,23 +281,23 @@ async def test_a_deleted_cohort_does_not_fail_the_fetch_for_another_with_the_sam
 
 async def test_neighbours_that_want_the_same_chunks_at_once_fetch_each_once(stack, tmp_path, monkeypatch):
     for limit in "STALE_S", "LONGEST_WAIT_S":
-        monkeypatch.setattr(neighbours, limit, 1e6)
+        monkeypatch.setattr(link, limit, 1e6)
     machine = sharing_a_cache(stack, tmp_path, [store := Store(30)] * 4)
     assert await asyncio.gather(*(read_all(each, store) for each in machine)) == 4 * [store.parts]
     assert all(store.reads.count(chunks.digest(part)) == 1 for part in store.parts)
-    assert not list(tmp_path.glob("*/*.coming"))
 
 
 @pytest.mark.parametrize(("trouble", "unlimited"), [("paused", "LONGEST_WAIT_S"), ("hangs", "STALE_S")])
 async def test_a_neighbour_that_gets_nowhere_is_not_waited_for(
     stack, tmp_path, monkeypatch, trouble, unlimited
 ):
-    monkeypatch.setattr(neighbours, "LONGEST_WAIT_S", 0.1)
-    monkeypatch.setattr(neighbours, unlimited, 1e6)
+    monkeypatch.setattr(link, "LONGEST_WAIT_S", 0.1)
+    monkeypatch.setattr(link, unlimited, 1e6)
     other, worker = sharing_a_cache(stack, tmp_path, [store := Store(3)] * 2)
-    with other._neighbours.fetching(chunks.digest(store.parts[0])):
+    async with other._link.turn(0, chunks.digest(store.parts[0])):
         if trouble == "paused":
-            other._neighbours._looking.cancel()
+            await asyncio.sleep(0.01)  # in which it writes its row
+            other._link._timer.cancel()
         assert await read_all(worker, store) == store.parts
 
 
@@ -360,7 +366,12 @@ async def test_chunks_come_in_the_order_in_which_tasks_need_them(stack, tmp_path
     )
     await asyncio.gather(*(worker.prefetch(source, numbers, Effort(rank)) for rank, numbers in wants))
     order = [source.digests.index(digest) for digest in store.reads[1:]]
-    assert [sorted(order[at : at + 3]) for at in (1, 4, 7)] == [[7, 8, 9], [1, 2, 3], [4, 5, 6]]
+    assert [sorted(order[at:end]) for at, end in ((0, 3), (3, 4), (4, 7), (7, 10))] == [
+        [7, 8, 9],
+        [0],
+        [1, 2, 3],
+        [4, 5, 6],
+    ]
 
 
 def test_a_new_cohort_is_multiplied_without_the_store_and_without_one_of_its_homes():

@@ -2,7 +2,7 @@
 
 import asyncio
 from types import SimpleNamespace
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import Mock
 
 import pytest
 
@@ -22,7 +22,7 @@ class Holders(Peers):
         super().__init__(Mock())
         self.asked, self._behaviour = [], behaviour
 
-    async def piece(self, peer, tag, timeout_s, claim):
+    async def piece(self, peer, tag, timeout_s, claim, rank):
         self.asked.append(tag.point)
         await self._behaviour(tag.point)
         return [seal(tag, b"x")]
@@ -31,7 +31,7 @@ class Holders(Peers):
         context = SimpleNamespace(
             plan=SimpleNamespace(needed=NEEDED, systematic=False),
             arrivals={},
-            equipment=SimpleNamespace(name="decoder", peers=self, demand=AsyncMock(), drill=Drill()),
+            equipment=SimpleNamespace(name="decoder", peers=self, drill=Drill()),
             rank=0,
             roster=[Address(f"holder-{n}", "host", n) for n in range(POINTS)],
             tag=lambda *where: Tag("job", "plan", 1, *where),

@@ -75,17 +75,13 @@ async def test_a_job_is_not_paused_while_there_is_a_core_for_it():
     await urgent
 
 
-async def test_a_transfer_gives_way_while_more_urgent_jobs_could_use_every_core_but_not_for_ever():
-    demand = Demand(cores=2)
-    with demand.working(URGENT), demand.working(OTHER):
-        assert not demand.holds_back(OTHER)
-        with demand.working(URGENT):
-            assert not demand.holds_back(URGENT + 0.002), "one job's own tasks"
-            waiting = asyncio.create_task(demand.give_way(OTHER, most_s=600))
-            await demand.give_way(OTHER, most_s=0.1)
-            assert not waiting.done()
-        await waiting
-        assert demand.passes_others(URGENT) and not demand.passes_others(OTHER)
+def test_a_worker_knows_whether_a_task_passes_another_jobs():
+    demand = Demand()
+    with demand.working(URGENT + 0.002):
+        assert not demand.passes_others(URGENT), "one job's own tasks"
+        with demand.working(OTHER):
+            assert demand.passes_others(URGENT) and not demand.passes_others(OTHER)
+        assert not demand.passes_others(URGENT)
 
 
 async def test_extra_tasks_get_in_only_while_the_queue_is_long_and_memory_is_left():

@@ -9,7 +9,7 @@ import struct
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from functools import cached_property, partial
 from http import HTTPStatus
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
 import aiohttp
 from aiohttp import typedefs, web
@@ -26,16 +26,22 @@ Bytes = bytes | bytearray | memoryview
 MAX_ASKING, MAX_ASKING_ONE_PEER = 512, 16
 MAX_SERVING = 512  # a reply holds no copy of its body, so this many hold at most 512 slices in buffers
 SLICE = 1 << 20
+TURN_SLICE = 1 << 18  # the kernel gets only so much ahead, or a turn would end long before its bytes left
 STALLED_S = 30.0  # a reader that takes no byte for this long loses its connection
 IDLE_S = 120.0  # a server keeps connections twice as long, so that it is `HttpClient` that closes its own
 _TCP_INFO = struct.Struct("=B119xQ")  # of Linux: the connection's state, and the bytes acknowledged
 _ESTABLISHED = 1
 
 
+class Progress(Protocol):
+    def moved(self) -> None: ...
+
+
 class Reply(NamedTuple):
     status: int
     body: Bytes = b""
     headers: Mapping[str, str] = {}
+    turn: contextlib.AbstractAsyncContextManager[Progress] | None = None  # in which a large body is sent
 
 
 Handler = Callable[[web.Request], Awaitable[Reply]]
@@ -144,10 +150,15 @@ async def send(request: web.Request, reply: Reply) -> web.StreamResponse:
     response.content_length = len(body)
     try:
         await response.prepare(request)
-        async with _while_reader_takes_bytes(request):
-            for at in range(0, len(body), SLICE):
-                await response.write(body[at : at + SLICE])
-    except (TimeoutError, ConnectionError):
+        step = TURN_SLICE if reply.turn else SLICE
+        if reply.turn and (connection := request.get_extra_info("socket")):
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, TURN_SLICE)
+        async with reply.turn or contextlib.nullcontext() as turn, _while_reader_takes_bytes(request):
+            for at in range(0, len(body), step):
+                await response.write(body[at : at + step])
+                if turn:
+                    turn.moved()
+    except OSError:  # such as a timeout
         if request.transport:
             request.transport.abort()
     return response

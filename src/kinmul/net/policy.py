@@ -93,12 +93,15 @@ class Attempt:
     heard_at: float = 0
     abandoned: bool = False  # a thread cannot be cancelled, so a long transfer should look at this
     policy: "Policy | None" = None
+    on_progress: Callable[[], None] | None = None
 
     def progress(self, *, postpone_backup: bool = False) -> None:
         """Says that the server has just shown signs of work, which restarts the request's timeout."""
         self.heard_at = time.monotonic()
         if self.policy:
             self.policy.heard_at = self.heard_at
+        if self.on_progress:
+            self.on_progress()
         if postpone_backup:
             self.late_from = self.heard_at
 

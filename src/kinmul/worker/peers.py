@@ -1,13 +1,13 @@
 """The HTTP routes between workers, from both sides.
 
-GET /chunks/COHORT/DIGEST[?wait]
+GET /chunks/COHORT/DIGEST[?wait][&rank=RANK]
     200 with an input chunk as it is stored; 202 while this worker is still fetching it, so ask again, with
     `wait`; 404 if it cannot.
 POST /chunks/COHORT/DIGEST
     202: this worker is a home of that chunk, and now fetches it.
 GET /kept/DIGEST
     204 if this worker has that chunk, and otherwise 404.
-GET /pieces/JOB/PLAN/EPOCH/STRIPE/TILE/POINT/TASK
+GET /pieces/JOB/PLAN/EPOCH/STRIPE/TILE/POINT/TASK[?rank=RANK]
     200 with a piece of a reply, whose tag and checksum are in a header; 202 while it is being made; 404 if
     the reply is gone.
 GET /alive
@@ -17,6 +17,7 @@ GET /sample/SIZE
 GET /store-traffic
     The bytes that this worker has sent to the store, and those that the store has confirmed.
 
+A body that is asked for with a job's rank waits for its turn on the sender's link (`resources/link.py`).
 The coordinators' calls come to the same port (`net/calls.py`).
 """
 
@@ -38,12 +39,14 @@ from kinmul.protocol import tasks
 from kinmul.protocol.replies import WHOLE, Piece, Tag
 from kinmul.protocol.tasks import Address
 from kinmul.store.client import Store
+from kinmul.worker.resources.link import Link
 from kinmul.worker.resources.room import Claim
 
 COMING_S = 0.1  # a worker that is still fetching a chunk says so this often, or it would look frozen
 COOL_DOWN_S = 5.0
 IDLE_LINK_S = 0.02  # twice what a chunk takes at 1 Gbit/s
 OFFER_S = 2.0
+LONGEST_TURN_WAIT_S = 0.5  # of a body, so that its reader does not take this worker for frozen
 PROBE_S = 5.0  # after which a probe is sent anew, since a broken link may have lost it
 # A piece that has begun to come may take this many timeouts, and the time of its bytes at this rate.
 TRICKLE_TIMEOUTS, SLOWEST_BYTES_S = 10, 1e6
@@ -125,10 +128,16 @@ class Peers:
         return any(policy.failed_at(endpoint(peer)) for policy in (self.chunks, self.pieces))
 
     async def chunk(
-        self, attempt: Attempt, cohort: str, digest: str, silence_s: float, wait: bool
+        self,
+        attempt: Attempt,
+        cohort: str,
+        digest: str,
+        silence_s: float,
+        wait: bool,
+        rank: float | None = None,
     ) -> http.Bytes | None:
         """None while the peer is still fetching it. It says so at once, or with `wait` after `COMING_S`."""
-        target = f"/chunks/{cohort}/{digest}{'?wait' * wait}"
+        target = f"/chunks/{cohort}/{digest}{_query(rank, wait=wait)}"
         reply = await self._for_chunks.request(attempt, "GET", target, None, silence_s)
         if reply.status not in (HTTPStatus.OK, HTTPStatus.ACCEPTED):
             raise Declined(f"HTTP {reply.status}")
@@ -187,7 +196,7 @@ class Peers:
         return reply.status == HTTPStatus.ACCEPTED
 
     async def piece(
-        self, peer: Address, tag: Tag, timeout_s: float, claim: Claim | None = None
+        self, peer: Address, tag: Tag, timeout_s: float, claim: Claim | None = None, rank: float | None = None
     ) -> list[Piece]:
         """Empty if it is gone. Raises `StillComing` if the peer keeps saying that it is coming.
 
@@ -197,18 +206,18 @@ class Peers:
         Raises `Unavailable` if the peer is silent, or `msgspec.DecodeError` if the answer is unreadable.
         """
         has_room = claim.ask if claim else lambda _: True
-        reply = await self._ask_for_piece(peer, tag, timeout_s, has_room)
+        reply = await self._ask_for_piece(peer, tag, timeout_s, has_room, rank)
         if claim and reply.status == HTTPStatus.INSUFFICIENT_STORAGE:
             await claim.settled.wait()
-            reply = await self._ask_for_piece(peer, tag, timeout_s, has_room)
+            reply = await self._ask_for_piece(peer, tag, timeout_s, has_room, rank)
         if reply.status == HTTPStatus.ACCEPTED:
             raise StillComing(peer.name)
         return _unpack(reply) if reply.status == HTTPStatus.OK else []
 
     async def _ask_for_piece(
-        self, peer: Address, tag: Tag, timeout_s: float, has_room: Callable[[int], bool]
+        self, peer: Address, tag: Tag, timeout_s: float, has_room: Callable[[int], bool], rank: float | None
     ) -> http.Reply:
-        target = "/".join(["/pieces", *map(str, msgspec.structs.astuple(tag))])
+        target = "/".join(["/pieces", *map(str, msgspec.structs.astuple(tag))]) + _query(rank)
         limit, waits_until = asyncio.timeout(None), time.monotonic() + tasks.COMING_S
 
         def begins(size: int) -> bool:
@@ -247,8 +256,14 @@ def routes(
     pieces: Callable[[Tag], Awaitable[list[Piece] | None]],
     store: Store,
     has: Callable[[str], bool] = lambda _: False,
+    link: Link | None = None,
 ) -> dict[tuple[str, str], http.Handler]:
     """`chunk` takes the cohort, the digest and how long it may wait, and gives None if that is too short."""
+
+    def in_turn(request: web.Request, reply: http.Reply) -> http.Reply:
+        rank = request.query.get("rank")
+        turn = link.turn(float(rank), most_s=LONGEST_TURN_WAIT_S) if link and rank else None
+        return reply._replace(turn=turn)
 
     async def get_chunk(request: web.Request) -> http.Reply:
         path, wait_s = request.match_info, COMING_S * ("wait" in request.query)
@@ -256,7 +271,11 @@ def routes(
             data = await chunk(path["cohort"], path["digest"], wait_s)
         except KinmulError:
             return http.Reply(HTTPStatus.NOT_FOUND)
-        return http.Reply(HTTPStatus.ACCEPTED) if data is None else http.Reply(HTTPStatus.OK, data)
+        return (
+            http.Reply(HTTPStatus.ACCEPTED)
+            if data is None
+            else in_turn(request, http.Reply(HTTPStatus.OK, data))
+        )
 
     async def post_chunk(request: web.Request) -> http.Reply:
         if not has(request.match_info["digest"]):
@@ -272,7 +291,7 @@ def routes(
         job, plan, *numbers = (request.match_info[name] for name in Tag.__struct_fields__)
         if (answer := await pieces(Tag(job, plan, *map(int, numbers)))) is None:
             return http.Reply(HTTPStatus.ACCEPTED)
-        return _pack(answer) if answer else http.Reply(HTTPStatus.NOT_FOUND)
+        return in_turn(request, _pack(answer)) if answer else http.Reply(HTTPStatus.NOT_FOUND)
 
     async def get_alive(_: web.Request) -> http.Reply:
         return http.Reply(HTTPStatus.NO_CONTENT)
@@ -293,6 +312,11 @@ def routes(
         ("GET", "/store-traffic"): get_traffic,
         ("POST", "/chunks/{cohort}/{digest:[0-9a-f]{64}}"): post_chunk,
     }
+
+
+def _query(rank: float | None, *, wait: bool = False) -> str:
+    parts = ["wait"] * wait + ([] if rank is None else [f"rank={rank:f}"])
+    return "?" * bool(parts) + "&".join(parts)
 
 
 def _pack(pieces: list[Piece]) -> http.Reply:

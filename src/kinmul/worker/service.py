@@ -47,11 +47,12 @@ from kinmul.store.signed import SignedStore
 from kinmul.worker import peers, watching
 from kinmul.worker.drills import Drill
 from kinmul.worker.inputs.cache import DiskCache, Recent
-from kinmul.worker.inputs.rows import Inputs
+from kinmul.worker.inputs.rows import TRANSFERS, Inputs
 from kinmul.worker.requests import confirming, selecting
 from kinmul.worker.requests.deriving import Derivations
 from kinmul.worker.requests.piloting import Pilots
 from kinmul.worker.resources.heap import Heap
+from kinmul.worker.resources.link import Link
 from kinmul.worker.resources.pulse import Pulse
 from kinmul.worker.resources.room import Room
 from kinmul.worker.resources.turns import NESTING, Cores, Demand, Gate, Threads, outranks
@@ -143,6 +144,7 @@ class Worker:
             self._confirmations,
             self._steps,
             WorkerWitness(self._config, site.directory),
+            Link(_machine_folder(self._config, site) / "link-out"),
         )
         port = await self._server.start(site.host, site.port)
         self._watching = asyncio.create_task(self._look_for_news())
@@ -343,6 +345,11 @@ def _caches_beside(directory: Path, *, other_nodes: bool) -> list[Path]:
     return [cache for cache in caches if cache.parent != directory]
 
 
+def _machine_folder(config: Config, site: Site) -> Path:
+    """The folder that holds those of all the workers which share their caches with this one."""
+    return site.directory.parents[config.worker.share_cache]
+
+
 def _server(
     config: Config,
     equipment: Equipment,
@@ -350,9 +357,16 @@ def _server(
     uploads: confirming.Confirmations,
     steps: StepJobs,
     witness: WorkerWitness,
+    outbound: Link,
 ) -> http.HttpServer:
     inputs, pieces = equipment.inputs, partial(gathering.own_answer, equipment)
-    routes = peers.routes(inputs.answer, pieces, equipment.store, inputs.has)
+    routes = peers.routes(
+        inputs.answer,
+        pieces,
+        equipment.store,
+        inputs.has,
+        outbound,
+    )
     routes |= serving.routes(equipment.tiles) | uploads.routes() | steps.routes() | witness.routes()
     trust = tls.pool_context(config, server=True)
     return http.HttpServer(
@@ -363,19 +377,22 @@ def _server(
 def _equip(config: Config, site: Site) -> Equipment:
     threads, directory = threads_for(site.cores), site.directory
     budget, cores = MemoryBudget(config.worker.working_bytes, threads), Cores(threads)
-    permits, demand = Permits(config, [directory / FOLDER]), Demand(threads)
+    permits, demand = Permits(config, [directory / FOLDER]), Demand()
     store = SignedStore(config, permits, deadline_s=STORE_DEADLINE_S)
     client = http.HttpClient(config.secrets.pool_key, tls.pool_context(config))
     others = peers.Peers(client, plain_pieces=bool(peers.plain_paths(config)))
     neighbours = partial(_caches_beside, directory, other_nodes=config.worker.share_cache)
     disk = DiskCache(directory / "cache", config.worker.cache_bytes, neighbours)
+    inbound = Link(_machine_folder(config, site) / "link-in", TRANSFERS)
     return Equipment(
         name=site.name,
         budget=budget,
         heap=Heap(budget.total),
         store=store,
         peers=others,
-        inputs=Inputs(site.name, disk, budget.recent_inputs, others, store, budget.lent_to_inputs, demand),
+        inputs=Inputs(
+            site.name, disk, budget.recent_inputs, others, store, inbound, budget.lent_to_inputs, threads
+        ),
         held=Held(budget.replies),
         tiles=TileFiles(directory / "tiles", config.worker.tile_bytes, disk.shrink),
         sketches=Recent(budget.sketches),

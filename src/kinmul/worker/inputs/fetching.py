@@ -13,6 +13,7 @@ from kinmul.protocol.tasks import Address
 from kinmul.store import keys
 from kinmul.store.client import Store
 from kinmul.worker.peers import COMING_S, Peers, endpoint
+from kinmul.worker.resources.link import Transfer
 
 COMING_FOR_S = 5.0  # a peer that has said for this long that the chunk is coming counts as late
 SILENCE_S = 3.0  # a silent peer is passed after this long, even if the budget allows no backup
@@ -28,7 +29,9 @@ class Fetcher:
         self._peers = peers
         self._store = store
 
-    async def fetch(self, cohort: str, digest: str, route: Route) -> chunks.Chunk:
+    async def fetch(
+        self, cohort: str, digest: str, route: Route, transfer: Transfer | None = None
+    ) -> chunks.Chunk:
         """Asks the next on the route, and last the store, whenever the one before fails or is late."""
         spared_until = time.monotonic() + SPARED_S
 
@@ -37,13 +40,18 @@ class Fetcher:
                 return await self._kept(cohort, digest, route) or await self._from_store(cohort, digest)
             if route[attempt.slot].name in self._peers.down and attempt.began < spared_until:
                 raise Unreachable("it is down")
-            return await self._from_peer(attempt, cohort, digest)
+            attempt.on_progress = transfer.moved if transfer else None
+            return await self._from_peer(attempt, cohort, digest, transfer.rank if transfer else None)
 
         return await self._peers.chunks.call([*map(endpoint, route), "the store"], send, timeout_s=TIMEOUT_S)
 
-    async def _from_peer(self, attempt: Attempt, cohort: str, digest: str) -> chunks.Chunk:
+    async def _from_peer(
+        self, attempt: Attempt, cohort: str, digest: str, rank: float | None
+    ) -> chunks.Chunk:
         slack_s, again = 2 * self._peers.chunks.hedge_delay_s, False  # for when the whole pool is slow
-        while (data := await self._peers.chunk(attempt, cohort, digest, SILENCE_S + slack_s, again)) is None:
+        while (
+            data := await self._peers.chunk(attempt, cohort, digest, SILENCE_S + slack_s, again, rank)
+        ) is None:
             again = True
             if time.monotonic() < attempt.began + COMING_FOR_S + slack_s:
                 attempt.expect_silence(COMING_S)

@@ -5,7 +5,6 @@ import contextlib
 import itertools
 import random
 import threading
-import time
 from bisect import bisect_left
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, replace
@@ -29,12 +28,11 @@ from kinmul.worker.inputs import spans as marker_spans
 from kinmul.worker.inputs.cache import DiskCache, Recent, stored_name
 from kinmul.worker.inputs.chunk_memory import ChunkMemory, Remembered, Verified
 from kinmul.worker.inputs.fetching import Fetcher
-from kinmul.worker.inputs.neighbours import Neighbours
 from kinmul.worker.inputs.views import Recipe
 from kinmul.worker.peers import Peers
-from kinmul.worker.resources.turns import Demand, Effort, Gate, Threads
+from kinmul.worker.resources.link import Link, Transfer
+from kinmul.worker.resources.turns import Effort, Threads
 
-GIVE_WAY_S = 5.0  # for so long at most, a task puts off its fetching for more urgent jobs
 TRANSFERS = 6  # at once: enough to fill the link while one of them waits for a frozen peer
 OFFER_PAUSES_S = (0, 1, 2, 4, 8, 16, 32)  # a home that misses all offers fetches the chunk when it is asked
 
@@ -89,23 +87,22 @@ class Inputs:
         memory_bytes: int,
         peers: Peers,
         store: Store,
+        link: Link,
         borrowed_bytes: int = 0,
-        demand: Demand | None = None,
+        cores: int = 1,
     ) -> None:
         self.homes = Homes(())  # until a coordinator has listed the pool
         self._name = name
-        self._demand = demand or Demand(1)
+        self._link = link
         self._disk = disk
         self.memory = ChunkMemory(disk, memory_bytes, borrowed_bytes)
         self._checksums: Recent[tuple[str, int], marker_spans.Checksums] = Recent(memory_bytes // 8)
         self._indexes: Recent[str, list[str]] = Recent(memory_bytes // 32)  # as they are when parsed
         self._bands: Recent[tuple[object, ...], marker_spans.Band] = Recent(memory_bytes // 16)
         self._peers = peers
-        self._neighbours = Neighbours(disk)
         self._fetcher = Fetcher(peers, store, lambda digest: self.homes.near(name, digest))
         self._drill = Drill()
-        self._threads = Threads(max(3, self._demand.cores), niceness=0)  # a read is mostly hashing
-        self._transfers = Gate(TRANSFERS)
+        self._threads = Threads(max(3, cores), niceness=0)  # a read is mostly hashing
         self._arriving: dict[str, asyncio.Task[Chunk]] = {}
         self._reading = [threading.Lock() for _ in range(64)]  # by the digest's first digits
         self._making = [asyncio.Lock() for _ in self._reading]
@@ -134,27 +131,11 @@ class Inputs:
             )
         random.shuffle(absent)  # or everybody would be at the same few homes at once
 
-        latest = time.monotonic() + GIVE_WAY_S
-
         async def bring(index: int) -> None:
             cohort, digest = source.cohort.stored_under(index), source.digests[index]
-            patient = True
-            while not (digest in self._arriving or self._holds(digest)):
-                await self._demand.give_way(effort.rank, latest - time.monotonic())
-                async with self._transfers.turn(effort.rank, size=1 / 2):  # so an urgent job need not wait
-                    if digest in self._arriving or self.has(digest):
-                        break
-                    notice = patient and self._neighbours.notice_of(digest)
-                    if not notice and (
-                        time.monotonic() >= latest or not self._demand.holds_back(effort.rank)
-                    ):
-                        with self._neighbours.fetching(digest):
-                            await self._for_use(cohort, digest, source.routes)
-                        break
-                if notice:
-                    patient = await self._neighbours.wait_for(notice)
-                    if self.has(digest):
-                        break
+            async with self._link.turn(effort.rank, digest, partial(self._lacks, digest)) as transfer:
+                if transfer.began:
+                    await self._for_use(cohort, digest, source.routes, transfer)
             if digest in self._arriving:  # for another task, so waiting for it takes no turn
                 await self._get(cohort, digest, source.routes)
 
@@ -351,12 +332,10 @@ class Inputs:
             return await asyncio.to_thread(join)
 
     def has(self, digest: str) -> bool:
-        return self._holds(digest) or self._disk.has(digest, stored_name(digest))
+        return bool(self.memory.get(digest)) or self._disk.has(digest, stored_name(digest))
 
-    def _holds(self, digest: str) -> bool:
-        """As `has`, without looking into the neighbours' caches, which takes two system calls for each."""
-        disk = self._disk
-        return disk.holds(digest) or disk.holds(stored_name(digest)) or bool(self.memory.get(digest))
+    def _lacks(self, digest: str) -> bool:
+        return not (digest in self._arriving or self.has(digest))
 
     def _read(self, digest: str) -> Bytes | None:
         """From a thread. Tasks that start together want the same chunks, and only one of them reads each."""
@@ -387,8 +366,12 @@ class Inputs:
             return data
         return await asyncio.to_thread(self._read, digest)
 
-    async def _for_use(self, cohort: str, digest: str, routes: Routes) -> Bytes:
-        return await self._fetched(cohort, digest, routes.to(digest), use=True, serve=routes.is_home(digest))
+    async def _for_use(
+        self, cohort: str, digest: str, routes: Routes, transfer: Transfer | None = None
+    ) -> Bytes:
+        route, serve = routes.to(digest), routes.is_home(digest)
+        self._fetch(cohort, digest, route, use=True, serve=serve, transfer=transfer)
+        return await self._fetched(cohort, digest, route, use=True, serve=serve)
 
     async def _fetched(self, cohort: str, digest: str, route: Route, *, use: bool, serve: bool) -> Bytes:
         """It may be on its way for another cohort, whose loss says nothing about this one's copy."""
@@ -403,11 +386,20 @@ class Inputs:
                     raise
             await asyncio.sleep(0)  # so that the failed fetch is forgotten
 
-    def _fetch(self, cohort: str, digest: str, route: Route, *, use: bool, serve: bool) -> None:
+    def _fetch(
+        self,
+        cohort: str,
+        digest: str,
+        route: Route,
+        *,
+        use: bool,
+        serve: bool,
+        transfer: Transfer | None = None,
+    ) -> None:
         """Starts to fetch a chunk unless it is on its way, and keeps it in the forms that are wanted."""
 
         async def obtain() -> Chunk:
-            chunk = await self._fetcher.fetch(cohort, digest, route)
+            chunk = await self._fetcher.fetch(cohort, digest, route, transfer)
             if serve:
                 await asyncio.to_thread(self._disk.write, stored_name(digest), chunk.stored)
             if digest in self._wanted and serve and chunk.stored is chunk.packed:  # one file serves both

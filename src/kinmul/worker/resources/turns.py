@@ -1,4 +1,4 @@
-"""Taking turns at cores and transfers, by rank."""
+"""Taking turns at cores, by rank."""
 
 import asyncio
 import contextlib
@@ -76,16 +76,10 @@ class Gate:
 
 
 class Demand:
-    """The ranks of the tasks that are fetching inputs or computing. One that waits for a peer needs no core.
+    """The ranks of the tasks that are fetching inputs or computing."""
 
-    Moving bytes takes CPU that cannot be paused, in the event loop and in the operating system. So a job must
-    not even ask for bytes while more urgent ones could use every core.
-    """
-
-    def __init__(self, cores: int) -> None:
-        self.cores = cores
+    def __init__(self) -> None:
         self._tasks: Counter[float] = Counter()
-        self._waiting: dict[asyncio.Future[None], float] = {}
 
     @contextlib.contextmanager
     def working(self, rank: float) -> Iterator[None]:
@@ -94,25 +88,9 @@ class Demand:
             yield
         finally:
             self._tasks -= Counter([rank])
-            clear = {rank for rank in set(self._waiting.values()) if not self.holds_back(rank)}
-            for waiter, waiting_rank in self._waiting.items():
-                if waiting_rank in clear and not waiter.done():
-                    waiter.set_result(None)
-
-    def holds_back(self, rank: float) -> bool:
-        return sum(count for other, count in self._tasks.items() if outranks(other, rank)) >= self.cores
 
     def passes_others(self, rank: float) -> bool:
         return any(outranks(rank, other) for other in self._tasks)
-
-    async def give_way(self, rank: float, most_s: float) -> None:
-        """The limit is for a more urgent job that is stuck."""
-        if self.holds_back(rank):
-            self._waiting[waiter := asyncio.get_running_loop().create_future()] = rank
-            try:
-                await asyncio.wait([waiter], timeout=most_s)
-            finally:
-                del self._waiting[waiter]
 
 
 @dataclass

@@ -143,12 +143,13 @@ async def _fetch(
 ) -> Piece | Fault:
     equipment, peer = context.equipment, context.roster[source.slot]
     answer: Sequence[Piece] | None = None
-    await equipment.demand.give_way(context.rank, most_s=1)
     try:
         while answer is None:
             own = peer.name == equipment.name
             answer = await (
-                own_answer(equipment, tag) if own else equipment.peers.piece(peer, tag, timeout_s, claim)
+                own_answer(equipment, tag)
+                if own
+                else equipment.peers.piece(peer, tag, timeout_s, claim, context.rank)
             )
     except StillComing:
         return Fault(source.task, "coming")

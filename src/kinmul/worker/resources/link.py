@@ -1,0 +1,232 @@
+"""One queue for each direction of a machine's link, which all the workers of that machine share.
+
+A link is full with a few transfers. More of them only make each one slower, including those of an urgent job
+that comes next. So a machine carries a few at a time, the lowest rank first, and fetches each chunk once.
+While no more urgent job is about, a job may have more, since busy workers need many to fill a fast link.
+
+No process is in charge, and there is no lock. Each worker keeps one row of a small file up to date, and
+decides for itself from all the rows. When its transfer ends, it wakes whoever waits for that. The row of a
+frozen or dead worker soon lapses. The rows only say when to begin, so a race or a damaged row costs at most a
+needless transfer or a short wait. See journal/one-queue-for-a-link.md.
+"""
+
+import asyncio
+import contextlib
+import errno
+import heapq
+import itertools
+import math
+import os
+import socket
+import time
+from collections.abc import AsyncIterator, Callable
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import NDArray
+from xxhash import xxh3_64_intdigest
+
+from kinmul.worker.resources.turns import outranks
+
+PLACES = 4  # of a link, or one for each worker if they are more
+BEAT_S, STALE_S = 0.025, 0.1  # a worker renews its row so often, and the row counts for so long
+QUIET_S = 0.05  # a transfer that has moved no byte for so long is not on the link, and frees its place
+TRICKLE_S = 0.5  # and so does one that takes this long, since its other end is slow
+LONGEST_WAIT_S = 3.0  # for a chunk that a neighbour is fetching, but may be unable to get
+CONTESTED_S = 10.0  # after a more urgent job has used the link, for which a job is held to its places
+LISTED, MOST_ROWS = 12, 1024  # transfers in a row, and rows that are read
+
+_ROW = np.dtype(
+    [
+        ("written_at", "f8"),
+        ("moving", "f8", LISTED),  # the ranks of its transfers that have a place, and then infinity
+        ("chunks", "u8", LISTED),  # the keys of those that it is fetching, and then zeros
+        ("awaited", "u8"),  # the key of a chunk that it leaves to another transfer
+        ("next_rank", "f8"),  # of its first transfer that lacks only a place, or infinity
+        ("served_at", "f8"),  # when it last got a place. Workers with equal ranks take turns
+        ("best_rank", "f8"),  # the lowest that it has served lately. This counts even if the row has lapsed
+        ("best_at", "f8"),
+    ]
+)
+
+
+@dataclass(eq=False)
+class Transfer:
+    rank: float
+    key: int  # of its chunk, or zero
+    is_needed: Callable[[], bool]
+    decided: asyncio.Event = field(default_factory=asyncio.Event)
+    began: float = 0  # it stays zero if the transfer is not needed any more
+    moved_at: float = 0
+
+    def moved(self) -> None:
+        self.moved_at = time.monotonic()
+
+
+_Entry = tuple[float, int, Transfer]  # with its rank and its number
+
+
+class Link:
+    """One worker's part in a queue. All who name the same `file` share that."""
+
+    def __init__(self, file: Path, own_places: float = math.inf) -> None:
+        """This worker runs at most `own_places` transfers, and as many again for more urgent jobs."""
+        self._file, self._own_places = file, own_places
+        try:
+            self._descriptor = os.open(file, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600)
+        except OSError:  # then this worker has a queue of its own
+            self._descriptor = os.memfd_create(file.name)
+        self._rows = np.empty(MOST_ROWS, _ROW)
+        self._queue: list[_Entry] = []
+        self._arrivals = itertools.count()
+        self._following: dict[int, list[_Entry]] = {}  # by the key of a chunk that is on its way for another
+        self._running: list[Transfer] = []
+        self._served_at, self._best = 0.0, (math.inf, 0.0)
+        self._timer: asyncio.Handle | None = None
+        self._ended: list[int] = []  # the keys of the transfers whose end nobody has been told of
+        # The kernel gives a socket's name to one process, until that ends. So the name also reserves a row.
+        self._bell = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+        self._row = next(filter(self._reserve, itertools.count()))
+
+    @contextlib.asynccontextmanager
+    async def turn(
+        self,
+        rank: float,
+        digest: str = "",
+        is_needed: Callable[[], bool] = lambda: True,
+        most_s: float | None = None,
+    ) -> AsyncIterator[Transfer]:
+        """Waits for a place, but no longer than `most_s`.
+
+        For a chunk, it first waits for any transfer of the same `digest`, which should leave it in the cache.
+        """
+        transfer = Transfer(rank, int(digest[:16] or "0", 16), is_needed)
+        heapq.heappush(self._queue, (rank, next(self._arrivals), transfer))
+        self._look_soon()
+        try:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(most_s):
+                    await transfer.decided.wait()
+            if not transfer.decided.is_set():
+                self._begin(transfer)
+            yield transfer
+        finally:
+            transfer.decided.set()
+            if transfer.began:
+                self._running.remove(transfer)
+                self._ended.append(transfer.key)
+                self._look_soon()
+
+    def close(self) -> None:
+        asyncio.get_running_loop().remove_reader(self._bell)
+        if self._timer:
+            self._timer.cancel()
+        self._bell.close()
+        os.close(self._descriptor)
+
+    def _look_soon(self, after_s: float = 0) -> None:
+        """Once for all that happens in this turn of the event loop."""
+        if self._timer:
+            self._timer.cancel()
+        self._timer = asyncio.get_running_loop().call_later(after_s, self._look)
+
+    def _look(self) -> None:
+        """Begins what may begin, tells the others, and listens for them for as long as anything is left."""
+        size, now, loop = 0, time.monotonic(), asyncio.get_running_loop()
+        with contextlib.suppress(OSError):
+            size = os.preadv(self._descriptor, [self._rows.data], 0)
+        rows = self._rows[: size // _ROW.itemsize]
+        recent = rows["best_rank"][(rows["best_at"] > 0) & (abs(now - rows["best_at"]) < CONTESTED_S)]
+        rows["written_at"][self._row : self._row + 1] = 0
+        is_live = (rows["written_at"] > 0) & (abs(now - rows["written_at"]) < STALE_S)
+        live: list[int] = np.flatnonzero(is_live).tolist()
+        others, places = rows[is_live], max(PLACES, len(rows))
+        self._write(now, next_rank := self._admit(others, places, recent.min(initial=math.inf), now))
+        lines = list(zip(others["next_rank"].tolist(), others["served_at"].tolist(), live, strict=True))
+        rank, _, first = min([*lines, (next_rank, self._served_at, self._row)])
+        if first != self._row and rank < math.inf and self._taken(rank, others, now) < places:
+            self._wake(first)
+        for row, key in zip(live, others["awaited"].tolist(), strict=True):
+            if key and key in self._ended:
+                self._wake(row)
+        self._ended.clear()
+        if self._queue or self._following or self._running:
+            self._look_soon(BEAT_S)
+            loop.add_reader(self._bell, self._woken)
+        else:
+            loop.remove_reader(self._bell)
+
+    def _admit(self, others: NDArray[np.void], places: int, best_rank: float, now: float) -> float:
+        """Decides on this worker's transfers in their order. Returns the `next_rank` of its row."""
+        coming = {*others["chunks"].ravel().tolist(), *self._chunks(now)}
+        for key in self._following.keys() - coming:
+            for entry in self._following.pop(key):
+                heapq.heappush(self._queue, entry)
+        while self._queue:
+            rank, _, transfer = entry = self._queue[0]
+            if transfer.key and transfer.key in coming:
+                self._following.setdefault(transfer.key, []).append(entry)
+            elif not transfer.decided.is_set() and transfer.is_needed():
+                if self._is_full(rank):
+                    break
+                lines = others[["next_rank", "served_at"]].tolist()
+                promised = sum(each < (rank, self._served_at) for each in lines)
+                if outranks(best_rank, rank) and self._taken(rank, others, now) + promised >= places:
+                    return rank
+                self._begin(transfer)
+                coming.add(transfer.key)
+            else:
+                transfer.decided.set()
+            heapq.heappop(self._queue)
+        return math.inf
+
+    def _is_full(self, rank: float) -> bool:
+        own = sum(not outranks(rank, each.rank) for each in self._running)
+        return own >= self._own_places or len(self._running) >= 2 * self._own_places
+
+    def _taken(self, rank: float, others: NDArray[np.void], now: float) -> int:
+        """Counts the places that a transfer has to wait for. Those of less urgent jobs are not among them."""
+        moving = [*others["moving"].ravel().tolist(), *self._moving(now)]
+        return sum(not outranks(rank, each) for each in moving)
+
+    def _begin(self, transfer: Transfer) -> None:
+        transfer.began = transfer.moved_at = self._served_at = time.monotonic()
+        if transfer.rank <= self._best[0] or transfer.began > self._best[1] + CONTESTED_S / 2:
+            self._best = transfer.rank, transfer.began
+        transfer.decided.set()
+        self._running.append(transfer)
+
+    def _moving(self, now: float) -> list[float]:
+        return [t.rank for t in self._running if now < min(t.moved_at + QUIET_S, t.began + TRICKLE_S)]
+
+    def _chunks(self, now: float) -> list[int]:
+        return [each.key for each in self._running if now < each.began + LONGEST_WAIT_S]
+
+    def _write(self, now: float, next_rank: float) -> None:
+        moving, chunks = self._moving(now) + [math.inf] * LISTED, self._chunks(now) + [0] * LISTED
+        awaited = next(iter(self._following), 0)
+        fields = now, moving[:LISTED], chunks[:LISTED], awaited, next_rank, self._served_at, *self._best
+        with contextlib.suppress(OSError):
+            os.pwrite(self._descriptor, np.array(fields, _ROW).tobytes(), self._row * _ROW.itemsize)
+
+    def _wake(self, row: int) -> None:
+        with contextlib.suppress(OSError):  # it is dead, or has not yet heard the last
+            self._bell.sendto(b"!", self._name_of(row))
+
+    def _woken(self) -> None:
+        with contextlib.suppress(BlockingIOError):
+            self._bell.recv(1)
+        self._look_soon()
+
+    def _reserve(self, row: int) -> bool:
+        try:
+            self._bell.bind(self._name_of(row))
+        except OSError as error:
+            if error.errno != errno.EADDRINUSE:
+                raise
+            return False
+        return True
+
+    def _name_of(self, row: int) -> str:
+        return f"\0kinmul-link-{xxh3_64_intdigest(bytes(self._file)):x}-{row}"
