@@ -1,6 +1,7 @@
 # The standardised relationship matrix
 
 *Partly replaced by [the matrix in one pass](the-matrix-in-one-pass.md): the limbs, the times, and the way to VanRaden's matrix of a complete cohort.*
+*[Frequencies, weights and groups](frequencies-weights-and-groups.md) extends its error bound.*
 
 **The problem.** GCTA and plink2 divide each marker by its own variance, and skip missing calls pair by pair. We had only VanRaden's matrix, of complete
 files, and our documents said that the other could not be had from integer products. It can, if the weights are rounded. We wanted a proven error

@@ -35,3 +35,28 @@ def relationships(
     markers = product((a < 3) & ((variance > 0) | (method != "gcta")), b < 3)
     with np.errstate(invalid="ignore"):
         return left @ right.T / markers, markers
+
+
+def by_formula(
+    a: np.ndarray,
+    b: np.ndarray | None = None,
+    method: str = "gcta",
+    *,
+    frequencies: np.ndarray | None = None,
+    weights: np.ndarray | None = None,
+    mean: bool = False,
+) -> tuple[np.ndarray, np.ndarray]:
+    """The matrix of docs/grm.md with any of its options, and each entry's number of markers."""
+    everybody, b = (a, a) if b is None else (np.vstack([a, b]), b)
+    called = (everybody < 3).sum(axis=0)
+    known = (called > 0) | (frequencies is not None)
+    p = (everybody % 3).sum(axis=0) / np.maximum(2 * called, 1) if frequencies is None else frequencies
+    w, v = np.ones(len(p)) if weights is None else np.asarray(weights, float), 2 * p * (1 - p)
+    if method == "vanraden":
+        w, v = w * known, np.full_like(v, (w * v).sum() / (w * known).sum())
+    w = w * (v > 0) if method == "gcta" else w
+    left, right = ((rows - 2 * p) * (rows < 3) for rows in (a, b))
+    has_a, has_b = ((rows < 3) | mean for rows in (a, b))
+    with np.errstate(invalid="ignore"):
+        entries = left * (w / np.where(v > 0, v, np.inf)) @ right.T / (has_a * w @ has_b.T)
+    return entries, product(has_a & (w > 0), has_b)

@@ -91,7 +91,7 @@ SAFEGUARDS = {
     ),
     "the check's own codings": Sabotage(
         "worker/tasks/sketching.py",
-        "pairs = codings.required(plan.reducer.kind, has_missing=has_missing, centred=not plan.rounding)",
+        "pairs = codings.required(reducer.kind, has_missing=has_missing, centred=not rounding)",
         "pairs = [(product.left, product.right) for product in plan.products]",
         "check/test_mutants.py::test_a_bug_spoils_tiles_and_none_of_them_passes[dosage counts carriers]",
         "a wrong tile passed",

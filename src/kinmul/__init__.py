@@ -16,6 +16,8 @@ if TYPE_CHECKING:
     from kinmul.client.records import JobReport, Provenance
     from kinmul.client.results.components import Components, Projections
     from kinmul.client.results.grm import RelationshipMatrix, SparseRelationshipMatrix
+    from kinmul.client.results.grm_between import CrossMatrix, SparseCrossMatrix
+    from kinmul.client.results.grm_groups import RelationshipMatrices
     from kinmul.client.results.pairs import Pairs
     from kinmul.client.results.sparse import SparseTable
     from kinmul.client.results.table import Table
@@ -26,6 +28,7 @@ __all__ = [
     "Cohort",
     "Components",
     "Corrupt",
+    "CrossMatrix",
     "Job",
     "JobFailed",
     "JobReport",
@@ -35,7 +38,9 @@ __all__ = [
     "Provenance",
     "Quality",
     "Refused",
+    "RelationshipMatrices",
     "RelationshipMatrix",
+    "SparseCrossMatrix",
     "SparseRelationshipMatrix",
     "SparseTable",
     "Table",
@@ -56,13 +61,16 @@ _MODULES = {
     "Client": "connection",
     "Cohort": "cohorts.cohort",
     "Components": "results.components",
+    "CrossMatrix": "results.grm_between",
     "Job": "job",
     "JobReport": "records",
     "Pairs": "results.pairs",
     "Projections": "results.components",
     "Provenance": "records",
     "Quality": "quality",
+    "RelationshipMatrices": "results.grm_groups",
     "RelationshipMatrix": "results.grm",
+    "SparseCrossMatrix": "results.grm_between",
     "SparseTable": "results.sparse",
     "SparseRelationshipMatrix": "results.grm",
     "Table": "results.table",

@@ -466,6 +466,39 @@ def test_a_relationship_matrix_is_submitted_and_downloaded_whole_or_sparse(
     assert len(matrix.manifest.chunks) > 1 or samples < 2100
 
 
+@pytest.mark.parametrize(("cutoff", "ending"), [("", "npy"), ("0.2", "tsv")])
+def test_a_matrix_between_cohorts_is_submitted_and_downloaded(
+    page: Page, ann: Caller, tmp_path: Path, cutoff: str, ending: str
+):
+    calls, client = genotypes(12, 90, 100).astype(np.int8), ann.cluster.connect(ann.token)
+    calls[::7, ::5] = MISSING
+    paths = write_bed(tmp_path / "york.bed", calls[:50]), write_bed(tmp_path / "leeds.bed", calls[50:])
+    york, leeds = (client.upload(path, missing="pairwise") for path in paths)
+    sign_in(page, ann.token)
+    submit(page, "Relationship matrix", york.id)
+    page.get_by_label("Against").select_option(leeds.id)
+    page.get_by_label("twice its allele frequency").check()
+    page.get_by_label("Sparse cutoff").fill(cutoff)
+    press(page, "Submit")
+    names = [f"york-leeds.{ending}", f"york-leeds.{ending}.json"]
+    for name in names:
+        shutil.copy(download(page, name), tmp_path / name)
+    assert "--missing mean" in kinmul.verify(tmp_path / names[0], *paths).options
+
+
+def test_each_of_a_jobs_matrices_can_be_shown(page: Page, ann: Caller):
+    groups = np.where(np.arange(100) < 30, "coding", "other")
+    job = kinmul.grm(genotypes(12, 60, 100), ann.cluster.connect(ann.token), partition=groups, detach=True)
+    matrices = job.result()
+    sign_in(page, ann.token)
+    page.evaluate("(id) => (location.hash = id)", job.id)
+    expect(page.locator("#summary")).to_contain_text("The matrices are coding, other.")
+    for name in "other", "coding":
+        page.locator("#matrix").select_option(name)
+        low = np.sort(matrices[name][:].ravel())[36]
+        expect(page.locator(".scale")).to_contain_text(f"≤ {round(low, 3):g}")
+
+
 def test_a_table_is_submitted_from_the_cohorts_and_downloaded(page: Page, ann: Caller):
     york, leeds = genotypes(8, 4500, 30), genotypes(9, 70, 30)
     names = [f"s{row}" for row in range(70)]

@@ -21,6 +21,7 @@ from kinmul.analyses.above import ENTRY
 from kinmul.analyses.grm import RELATIONSHIP
 from kinmul.analyses.kinds import BY_KIND
 from kinmul.analyses.kinship import PAIR
+from kinmul.analyses.marker_lists import Described, Listed, Lists
 from kinmul.analyses.sampling import Sampling
 from kinmul.arithmetic import kernel
 from kinmul.arithmetic.kernel import library
@@ -60,6 +61,7 @@ class Job:
     form: Form | None = None  # for the kernel, where it would choose another for such small blocks
     spans: bool = False  # the plan splits the markers
     rate: float = 0  # at which a sampled screen draws common variants
+    listed: bool = False  # its markers have frequencies, weights and three groups, each left out in turn
 
 
 # Between them they reach every form of the kernel, and every branch of the encoder and the decoder.
@@ -119,6 +121,8 @@ JOBS = {
     "long parity": Job("grid", 2, 2, (0, 1, 2, 7), WORDS, markers=200_001),
 }
 JOBS |= {
+    "grm groups": replace(JOBS["grm parity"], missing=True, listed=True),
+    "grm groups textbook": replace(JOBS["grm textbook"], listed=True),
     "sampled": replace(JOBS["screen"], minimum=0.3, rate=0.4),
     "sampled parity": replace(JOBS["screen parity"], minimum=0.3, rate=0.4, frequency=0.85),
     "sampled textbook": replace(JOBS["crowded textbook"], minimum=0.3, rate=0.4, copies=1),
@@ -165,7 +169,9 @@ class Rig:
         self.plan = _plan(
             self.job, *[await self._keep(codes) for codes in self.codes], rounding, self._sample()
         )
-        self.context = JobContext("job", 1, msgspec.json.encode(self.plan), self.equipment)
+        self.context = JobContext(
+            "job", 1, msgspec.json.encode(self.plan), self.equipment, _lists(self.job).pack()
+        )
         self.context.roster = dict.fromkeys(
             range(self.plan.workers), Address(node.name, node.host, node.port)
         )
@@ -225,6 +231,14 @@ class Rig:
             return same and bool(
                 np.abs(found["value"] - values[at]).max() <= self.plan.rounding.error + 1e-13
             )
+        if self.job.listed:
+            frequencies, weights, groups = _lists(self.job)
+            layers = np.frombuffer(storage.expand(self._stored(digest))).reshape(3, 2, *TILE)
+            wanted = [
+                matrices.by_formula(a, b, frequencies=frequencies, weights=weights * (groups != each))
+                for each in range(3)
+            ]
+            return bool(np.abs(layers[..., : len(a), : len(b)] - wanted).max() <= self.plan.rounding.error)
         if self.job.reducer == "grm":
             values = np.frombuffer(storage.expand(self._stored(digest))).reshape(-1, *TILE)[0]
             wanted = matrices.relationships(a, b, self.codes[0])[0]
@@ -258,7 +272,7 @@ class Rig:
         data = terms.pack_counts(counts)
         if keep_counts:
             await self.equipment.inputs.keep(chunks.digest(data), data)
-        return BY_KIND["grm"](self.job.minimum).rounding(counts, chunks.digest(data))
+        return _reducer(self.job).rounding(counts, chunks.digest(data), _lists(self.job))
 
     async def _keep(self, codes: np.ndarray) -> CohortFacts:
         (samples, markers), step = codes.shape, chunks.chunk_rows(codes.shape[1])
@@ -286,10 +300,27 @@ def _draw(job: Job, samples: int) -> np.ndarray:
     return codes.reshape(samples, job.markers)
 
 
+def _lists(job: Job) -> Lists:
+    """The first group's markers come first, and the others' are mixed."""
+    if not job.listed:
+        return Lists()
+    frequencies, weights, mixed = np.random.default_rng(0).random((3, job.markers))
+    groups = np.where(np.arange(job.markers) < 1001, 0, 1 + (mixed < 0.3)).astype(np.uint8)
+    return Lists(frequencies.round(2), weights * (weights > 0.1), groups)
+
+
+def _reducer(job: Job):
+    reducer = BY_KIND[job.reducer](job.minimum)
+    if not job.listed:
+        return reducer
+    described = Described(*map(Listed, _lists(job).digests()), names=("a", "b", "c"), leave_out=True)
+    return msgspec.structs.replace(reducer, lists=described)
+
+
 def _plan(
     job: Job, a: CohortFacts, b: CohortFacts, rounding: terms.Rounding | None, sampling: Sampling | None
 ) -> Plan:
-    reducer = BY_KIND[job.reducer](job.minimum)
+    reducer = _reducer(job)
     return Plan(
         a=a,
         b=b,

@@ -327,6 +327,14 @@ _BUGS = {
     "analyses/grm.py": {
         "frequencies count the missing calls": ("counts[:, :3].sum(axis=1)", "counts.sum(axis=1)", "grm"),
         "the variance is twice as large": ("(2 * called - copies) / 2", "(2 * called - copies)", "grm"),
+        "weights are lost": ("products *= weights", "products *= weights > 0", "grm groups"),
+    },
+    "arithmetic/kernel/gathering.py": {
+        "a group's last marker is lost": (
+            "order[: len(some)] = some - start",
+            "order[: len(some) - 1] = some[:-1] - start",
+            "grm groups textbook",
+        ),
     },
     "analyses/terms.py": {
         "a limb's borrow is lost": ("rest = higher", "rest = rest >> limb_bits", "grm rare"),

@@ -1,15 +1,20 @@
 """Freivalds' test of sums of terms."""
 
+from dataclasses import replace
 from unittest.mock import Mock
 
 import numpy as np
 import pytest
+from msgspec import structs
 
+from kinmul.analyses.grm import GrmReducer
+from kinmul.analyses.marker_lists import Lists
 from kinmul.arithmetic.coding import encode
 from kinmul.check import codings, freivalds, terms, trial
 from kinmul.check.library import usable_paths
 from kinmul.check.sums import Sums
 from kinmul.data.packing import pack
+from kinmul.errors import KinmulError
 from kinmul.protocol.tasks import Audit
 from kinmul.worker import service
 from kinmul.worker.resources.turns import Effort
@@ -74,3 +79,35 @@ async def test_an_audit_blames_the_spare_whose_sum_of_terms_is_wrong_and_nobody_
     ending = await auditing.audit(rig.context, Audit(200, 0, 1, rig.replies, 1, rig.made[1]), Effort(0))
     assert [fault.task for fault in ending.get("faults", ())] == ([spoiled] if spoiled else [])
     assert ending["status"] == ("short" if spoiled else "done")
+
+
+@pytest.mark.parametrize("job", ["grm groups", "grm groups textbook"])
+@pytest.mark.parametrize("path", usable_paths())
+async def test_the_groups_matrices_are_right_from_any_replies(job, path, tmp_path, monkeypatch):
+    monkeypatch.setattr(service, "Heap", lambda _: None)
+    monkeypatch.setenv("KINMUL_CHECK", path)
+    rig = Rig(replace(JOBS[job], markers=2003), tmp_path)
+    await rig.start()
+    for tile, digest in (await rig.make_tiles()).items():
+        assert rig.is_right(tile, digest) and await rig.check(tile) == "done"
+
+
+@pytest.mark.parametrize("fault", ["lists", "weight", "variance", "markers", "reducer"])
+async def test_no_tile_passes_with_spoilt_lists_or_divisors_or_the_wrong_groups(fault, tmp_path, monkeypatch):
+    monkeypatch.setattr(service, "Heap", lambda _: None)
+    rig = Rig(replace(JOBS["grm groups"], markers=2003), tmp_path)
+    await rig.start()
+    rounding = rig.context.plan.rounding
+    if fault == "lists":
+        rig.context.packed_lists = Lists(*np.full((2, 2003), 0.5), np.zeros(2003, np.uint8)).pack()
+    elif fault == "reducer":
+        honest = GrmReducer._of_each_matrix
+        monkeypatch.setattr(GrmReducer, "_of_each_matrix", lambda *each: list(honest(*each))[::-1])
+    else:
+        *others, last = rounding.divisors
+        structs.force_setattr(
+            rounding, "divisors", (*others, structs.replace(last, **{fault: getattr(last, fault) + 1}))
+        )
+    with pytest.raises(KinmulError, match={"lists": "damaged", "reducer": "bug"}.get(fault, "do not follow")):
+        await rig.make_tiles()
+        await rig.check(0)

@@ -278,7 +278,7 @@ def test_a_sparse_matrix_stores_less_than_its_file_and_equals_the_dense_ones_sel
     [
         ({"reducer": "grm"}, "two alleles"),
         ({"reducer": "grm", "method": "vanraden"}, "two alleles"),
-        ({"reducer": "grm", "b": "other"}, "one cohort"),
+        ({"reducer": "pca", "b": "other"}, "one cohort"),
         ({"method": "vanraden"}, "no methods"),
     ],
 )

@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 
 from kinmul.analyses.grm import GrmReducer
+from kinmul.analyses.marker_lists import NO_LISTS
 from kinmul.client.cohorts.deriving import count_calls
 from kinmul.coordinator import admission
 from kinmul.coordinator.api import deriving as routes
@@ -56,7 +57,9 @@ class Service(Workers):
 @pytest.mark.parametrize("method", ["gcta", "vanraden"])
 async def test_a_plan_has_the_workers_checksum_and_is_not_made_from_a_spoilt_sum(method):
     asked = Request(a=COHORT, b=COHORT, reducer=GrmReducer(within=True, method=method))
-    resolved = SimpleNamespace(user="ann", request=lambda _: asked, asked=SimpleNamespace(screen="auto"))
+    resolved = SimpleNamespace(
+        user="ann", request=lambda _: asked, asked=SimpleNamespace(screen="auto"), lists=NO_LISTS
+    )
     rows = np.arange(COHORT.samples)
     with pytest.raises(Unavailable, match="added up"):
         await admission._request(Service(faulty=True), resolved)

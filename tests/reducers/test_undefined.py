@@ -4,8 +4,9 @@ import numpy as np
 import pytest
 
 from kinmul.analyses import chips, undefined
-from kinmul.analyses.grm import RELATIONSHIP, GrmReducer
+from kinmul.analyses.grm import RELATIONSHIP, GrmReducer, variances
 from kinmul.analyses.interface import ExactTile
+from kinmul.analyses.marker_lists import NO_LISTS
 from kinmul.analyses.storage import lists_in
 from kinmul.client import undefined_notes
 from kinmul.data.labels import SourceLabels
@@ -19,7 +20,7 @@ def counts_of(calls):
 
 
 def rescaled(calls):
-    weights = chips.weights(counts_of(calls))
+    weights = chips.weights(variances(counts_of(calls), NO_LISTS))
     return chips.rescaled(weights, RowTallier(weights[None])(pack(calls.astype(np.uint8)))[0])
 
 

@@ -8,6 +8,7 @@ import numpy as np
 import pandas as pd
 from numpy.testing import assert_allclose, assert_array_equal
 
+from tests.matrices import by_formula
 from tests.pc_relate import plain
 from tests.roads import truth
 from tests.roads.traveller import Traveller
@@ -50,10 +51,48 @@ class Analyses:
             assert_allclose(pairs[column].astype(float), expected[column][places], 1e-5, 1e-6, err_msg=column)
         return out
 
+    def _matrix_options(self, sides):
+        """Some of the options that change a matrix, and the true matrix over any of the markers."""
+        who, markers, method = self.who, sides[0].markers, self.who.picks("gcta", "plink2", "vanraden")
+        options, frequencies, weights = {"method": method}, None, np.ones(len(markers))
+        if who.does("mean for missing calls", 0.3):
+            options["missing"] = "mean"
+        if who.does("weights", 0.3):
+            weights = who.random.exponential(size=len(markers)) * (who.random.random(len(markers)) < 0.9)
+            options["weights"] = who.by_marker(markers, weights)
+        if who.does("given frequencies", 0.3):
+            frequencies = who.random.uniform(0.01, 0.99, len(markers))
+            options["read_freq"] = who.afreq(markers, frequencies)
+
+        def true(among=True):
+            given = {"frequencies": frequencies, "weights": weights * among, "mean": "missing" in options}
+            return by_formula(sides[0].calls, sides[1].calls if sides[1:] else None, method, **given)[0]
+
+        return options, true
+
+    def grm_between(self):
+        options, true = self._matrix_options(self._true())
+        assert_allclose(np.load(out := self._run("grm", ".npy", **options)), true(), rtol=0, atol=1e-7)
+        return out
+
+    def grm_of_groups(self):
+        [data], way = self._true(), self.who.picks("by_chr", "loco", "partition")
+        (options, true), groups = self._matrix_options([data]), [marker.chromosome for marker in data.markers]
+        if way == "partition":
+            groups = self.who.random.choice(["coding", "other"], len(groups))
+        options[way] = self.who.by_marker(data.markers, groups) if way == "partition" else True
+        out = self._run("grm", **options)
+        for group in np.unique(groups):
+            path = f"{out}.{'chr' * (way == 'by_chr')}{'not' * (way == 'loco')}{group}.grm.bin"
+            lower = true(np.equal(groups, group) != (way == "loco"))[np.tril_indices(len(data.samples))]
+            assert_allclose(np.fromfile(path, "<f4"), lower, atol=1e-6)
+        return path
+
     def grm(self):
-        [data], method = self._true(), self.who.picks("gcta", "plink2", "vanraden")
+        [data] = self._true()
+        options, true = self._matrix_options([data])
         sparse = {"sparse": 0.1} if self.who.does("sparse") else {}
-        out, expected = self._run("grm", method=method, **sparse), truth.grm(data.calls, method)
+        out, expected = self._run("grm", **options, **sparse), true()
         assert Path(f"{out}.grm.id").read_text().split()[1::2] == data.samples
         if not sparse:
             lower = expected[np.tril_indices(len(expected))]

@@ -52,7 +52,7 @@ def one_cohort(who):
     if way != "files" and first and who.does("view"):
         given = who.view(given, **first)
         later = {option: value for option, value in options.items() if option not in first}
-    analysis = who.picks("multiply", "kinship", "grm", "pca", "pc_relate", "qc")
+    analysis = who.picks("multiply", "kinship", "grm", "grm_of_groups", "pca", "pc_relate", "qc")
     saved = getattr(Analyses(who, [given], reading | later, [data], filters), analysis)()
     if saved:
         verify(saved, given.parts[0], batches=given.parts[1:], **reading | options | aligning)
@@ -109,7 +109,9 @@ def two_cohorts(who):
         inputs, sides = inputs[::-1], [counting_other_alleles(side, swapped) for side in sides[::-1]]
         words.reverse()
     options = who.options(filters, with_fids=False) | {"align": True, "absent": ",".join(words)}
-    saved = getattr(Analyses(who, inputs, options, sides, filters), who.picks("multiply", "kinship"))()
+    saved = getattr(
+        Analyses(who, inputs, options, sides, filters), who.picks("multiply", "kinship", "grm_between")
+    )()
     verify(saved, *(given.parts[0] for given in inputs), **options)
 
 

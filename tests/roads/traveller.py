@@ -91,6 +91,21 @@ class Traveller:
         lines = [f"f{iid}\t{iid}" if "FID" in form else iid for iid in iids]
         return self.text_file([form] * form.startswith("#") + lines)
 
+    def by_marker(self, markers, values):
+        """A file for --weights or --partition, in any order, and with a marker that nobody has."""
+        lines = [f"{marker.name} {value}" for marker, value in zip(markers, values, strict=True)]
+        return self.text_file(self.some([*lines, f"another {values[0]}"], 1))
+
+    def afreq(self, markers, frequencies):
+        """Half of its lines have the counted allele as REF."""
+        lines = [
+            f"{m.name} {m.other} {m.counted} {p}"
+            if self.random.random() < 0.5
+            else f"{m.name} {m.counted} {m.other} {1 - p}"
+            for m, p in zip(markers, frequencies, strict=True)
+        ]
+        return self.text_file(["#ID REF ALT ALT_FREQS", *self.some(lines, 1)])
+
     def training(self, data, trains):
         form = self.picks("IDs", *("flags", "Series of flags") * self.in_python)
         if form == "IDs":
@@ -141,7 +156,7 @@ class Traveller:
 
     def command(self, *words, **options):
         for option, value in options.items():
-            words += (f"--{option}",) if value is True else (f"--{option}", value)
+            words += (f"--{option.replace('_', '-')}", *[value] * (value is not True))
         done = subprocess.run([*KINMUL, *map(str, words)], env=self._env, capture_output=True, text=True)
         if done.returncode:
             raise kinmul.Refused("bad-input", done.stderr)

@@ -47,7 +47,17 @@ async def started(job, folder, **changes):
 
 
 @pytest.mark.parametrize(
-    "job", ["parity missing", "screen parity", "crowded", "above", "grm parity", "vanraden", *TEXTBOOK]
+    "job",
+    [
+        "parity missing",
+        "screen parity",
+        "crowded",
+        "above",
+        "grm parity",
+        "grm groups",
+        "vanraden",
+        *TEXTBOOK,
+    ],
 )
 async def test_tiles_have_the_bytes_of_those_made_whole_and_pass(job, tmp_path, monkeypatch):
     if job == "vanraden":

@@ -15,7 +15,6 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from kinmul.analyses.terms import Counts
 from kinmul.data.tallies import MISSED, SKIPPED, WEIGHED, WEIGHT_BITS, Tally, Weights
 
 FALSE_ALARM = 1e-6  # the most chance that any sample is named, if calls are missing at random
@@ -26,16 +25,13 @@ class Rescaled(msgspec.Struct, frozen=True, kw_only=True):
     """The samples whose entries are too large or too small."""
 
     samples: int  # their number
-    rows: tuple[int, ...]  # the first few, those with the largest error first
+    rows: tuple[int, ...]  # the first few, the worst first. A second cohort's follow the first's
     factors: tuple[float, float]  # the least and the largest by which their entries are multiplied
 
 
-def weights(counts: Counts) -> Weights:
-    """Each marker's variance in whole units, for a tally. A marker that nobody has is skipped."""
-    called = counts[:, :3].sum(axis=1)
-    frequencies = (counts[:, 1] + 2 * counts[:, 2]) / np.maximum(2 * called, 1)
-    variances = np.rint(2 * frequencies * (1 - frequencies) * 2**WEIGHT_BITS).astype(np.int64)
-    return np.where(called > 0, variances, SKIPPED)
+def weights(variances: NDArray[np.float64]) -> Weights:
+    """Each marker's variance in whole units, for a tally. A marker that has none is skipped."""
+    return np.where(np.isnan(variances), SKIPPED, np.rint(variances * 2**WEIGHT_BITS)).astype(np.int64)
 
 
 def rescaled(weights: Weights, tally: Tally) -> Rescaled | None:

@@ -67,14 +67,17 @@ def sample_margins(screen: Screen, rows: Rows) -> NDArray[np.int64]:
     return sum_row_terms(rows, screen[:, 16:20])
 
 
-def survivors(tile: ExactTile, margins: Sequence[NDArray[np.int64]]) -> NDArray[np.intp] | None:
+def survivors(
+    tile: ExactTile, margins: Sequence[NDArray[np.int64]], *, between: bool = False
+) -> NDArray[np.intp] | None:
     """The (row, column) of the diagonal and of the pairs that may be kept, in order. None if too many."""
     may = (tile.unpadded[0] << SHIFT) + margins[1] >= -margins[0][:, None]
-    if tile.rows == tile.columns:
+    diagonal = tile.rows == tile.columns and not between
+    if diagonal:
         may = np.triu(may, 1)
     if np.count_nonzero(may) > MOST_SURVIVORS * may.size:
         return None
-    if tile.rows == tile.columns:
+    if diagonal:
         np.fill_diagonal(may, True)
     return np.column_stack(np.divmod(np.flatnonzero(may), len(tile.columns)))
 

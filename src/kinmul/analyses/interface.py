@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 from kinmul.analyses import storage
 from kinmul.analyses.centring import Centring
 from kinmul.analyses.sampling import Criterion
-from kinmul.analyses.terms import Counts, RealTerms, Rounding
+from kinmul.analyses.terms import Rounding
 from kinmul.arithmetic.kernel.operand import Entries, GenotypeCoding
 from kinmul.errors import Refused
 
@@ -67,7 +67,7 @@ class Reducer(msgspec.Struct, frozen=True, tag_field="kind"):
     stores_product: ClassVar[bool] = False
     needs_counts: ClassVar[bool] = False
     is_pairwise: ClassVar[bool] = False  # no other sample changes a pair's value, so tiles outlast a batch
-    has_terms: ClassVar[bool] = False  # it weights each marker, by `terms`
+    has_terms: ClassVar[bool] = False  # it weights each marker; see `terms.py`
     needs_autosomes: ClassVar[bool] = False  # markers on X, Y or MT would bias it
     quantity: ClassVar[str]  # what it computes, as the plural subject of a methods section
 
@@ -92,6 +92,11 @@ class Reducer(msgspec.Struct, frozen=True, tag_field="kind"):
     @property
     def kind(self) -> Kind:
         return cast(Kind, self.__struct_config__.tag)
+
+    @property
+    def matrices(self) -> int:
+        """How many a tile holds."""
+        return 1
 
     @property
     def least_entry(self) -> int:
@@ -121,17 +126,6 @@ class Reducer(msgspec.Struct, frozen=True, tag_field="kind"):
     def centres(self, *, has_missing: bool) -> bool:
         """Whether it can do without its terms, by centring the plain table. See `centring.py`."""
         return False
-
-    def terms(self, counts: Counts) -> RealTerms:
-        """What each marker adds to a pair's sum, from the counts of A's genotypes. See `terms.py`.
-
-        As in `reduce`, every CPU must give the same bits, and `check/terms.py` states them a second time.
-        """
-        raise NotImplementedError
-
-    def rounding(self, counts: Counts, digest: str) -> Rounding:
-        """How those terms become integers. `digest` is that of the packed counts."""
-        raise NotImplementedError
 
     def reduce(self, tile: ExactTile) -> NDArray[np.generic]:
         """What is stored: an array of the products' shape, or records whose fields have 4 or 8 bytes.

@@ -12,7 +12,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from kinmul.errors import Refused
+from kinmul.errors import KinmulError, Refused
 
 MOST_ERROR = 1e-7  # of a mean of terms
 FRACTION_BITS = (
@@ -21,10 +21,19 @@ FRACTION_BITS = (
 MEAN_BITS = 28  # the digits beyond these are mostly noise, which would not compress
 LONGEST_LIMB = 31  # bits, with the sign. The kernel takes such terms in one pass
 LARGEST_SUM = 1 << 45  # of a limb, so that the primes that tell ± this apart multiply to under 2⁶²
+LARGEST_TOTAL = 2.0 ** (61 - FRACTION_BITS)  # of all markers' largest terms
 _SLAB = 4096  # markers that are cut at a time, so that only the result is large
 
 Counts = NDArray[np.int64]  # (markers, 4): how many samples have 0, 1 or 2 copies, or no call
 RealTerms = NDArray[np.float64]  # (markers, 3, 3), by the genotypes of the row's sample and of the column's
+
+
+class Divisor(msgspec.Struct, frozen=True):
+    """What one of a job's matrices is a mean over, for a pair of samples that has all its calls."""
+
+    markers: int  # that count
+    weight: float  # the sum of their weights, which is at least their number
+    variance: float  # their weighted mean variance in VanRaden's matrix, and else 1
 
 
 class Rounding(msgspec.Struct, frozen=True, kw_only=True):
@@ -39,6 +48,16 @@ class Rounding(msgspec.Struct, frozen=True, kw_only=True):
     # If set, a marker whose terms are all zero does not count towards a mean, and so many others do.
     markers: int | None = None
     screen: int | None = None  # if tiles are screened, as in `grm_screen.py`: the sum of the markers' weights
+    # One for each matrix, if the job has `marker_lists` or takes missing calls at their mean.
+    divisors: tuple[Divisor, ...] | msgspec.UnsetType = msgspec.UNSET
+    weight_bits: int | msgspec.UnsetType = msgspec.UNSET  # the user's weights are multiplied by 2^this
+    # If each pair has a sum of weights of its own: how those become integers.
+    of_weights: "Rounding | msgspec.UnsetType" = msgspec.UNSET
+
+    @property
+    def variance(self) -> float | None:
+        """The least of the matrices' mean variances. All of VanRaden's terms are divided by it."""
+        return min(each.variance for each in self.divisors) if self.divisors else None
 
     def limbs(self, terms: RealTerms) -> list[NDArray[np.int32]]:
         """The terms' limbs. If some markers do not count, a last one has a 1 for each marker that does."""
@@ -52,17 +71,47 @@ class Rounding(msgspec.Struct, frozen=True, kw_only=True):
         return self.markers not in (None, markers)
 
     def mean(
-        self, sums: Sequence[NDArray[np.signedinteger]], markers: NDArray[np.signedinteger] | int
+        self,
+        sums: Sequence[NDArray[np.signedinteger]],
+        markers: NDArray[np.signedinteger] | int,
+        divisor: NDArray[np.float64] | float | None = None,
     ) -> NDArray[np.float64]:
-        """From each limb's sums over so many markers. The mean over no markers is NaN."""
-        total, bits = sums[-1].astype(np.int64), self.mean_bits or self.fraction_bits
-        for lower in reversed(sums[:-1]):
-            total <<= self.limb_bits
-            total += lower
-        mean = np.rint(total / np.maximum(markers, 1) * 2.0 ** (bits - self.fraction_bits))
+        """From each limb's sums over so many markers, by default divided by those. Over none it is NaN."""
+        bits = self.mean_bits or self.fraction_bits
+        divisor = np.maximum(markers, 1.0) if divisor is None else divisor
+        mean = np.rint(self.joined(sums) / divisor * 2.0 ** (bits - self.fraction_bits))
         mean *= 2.0**-bits
         mean[np.equal(markers, 0)] = np.nan
         return mean
+
+    def joined(self, sums: Sequence[NDArray[np.signedinteger]]) -> NDArray[np.int64]:
+        total = sums[-1].astype(np.int64)
+        for lower in reversed(sums[:-1]):
+            total <<= self.limb_bits
+            total += lower
+        return total
+
+    def entries(
+        self, products: Sequence[NDArray[np.signedinteger]], of: Divisor | None, markers: int
+    ) -> NDArray[np.float64]:
+        """One matrix's, from its limbs, then any limbs of its weights, and then any numbers of markers."""
+        sums, shared = products[: len(self.bounds)], products[len(self.bounds) :]
+        if not (of and self.variance):
+            return self.mean(sums, shared[-1] if shared else markers)
+        ratio = of.variance / self.variance
+        if not shared:
+            return self.mean(sums, of.markers, ratio * of.weight)
+        weight = (
+            self.of_weights.joined(shared[:-1]) * 2.0**-self.fraction_bits if self.of_weights else shared[-1]
+        )
+        values = self.mean(sums, shared[-1], ratio * np.maximum(weight, 1.0))
+        if self.of_weights and (shared[-1] * (2 + np.abs(values)) > weight).any():
+            raise KinmulError(
+                "two samples share only markers of next to no weight, so their entry cannot be had within "
+                f"{MOST_ERROR}; leave out failed samples with --mind, set the smallest weights to 0, or use "
+                "--missing mean"
+            )
+        return values
 
     def describe(self) -> str:
         """A sentence for a methods section. Its figure is rounded up."""
@@ -72,12 +121,17 @@ class Rounding(msgspec.Struct, frozen=True, kw_only=True):
         )
 
 
-def choose_rounding(terms: RealTerms, counts: str, *, skip_zeros: bool = False) -> Rounding:
-    """The longest limbs whose sums stay within LARGEST_SUM, and as few of them as the largest term needs."""
+def choose_rounding(
+    terms: RealTerms, counts: str, *, skip_zeros: bool = False, slack: float | None = None
+) -> Rounding:
+    """The longest limbs whose sums stay within LARGEST_SUM, and as few of them as the largest term needs.
+
+    `slack` bounds the error that a mean has apart from this rounding. By default it is that of the floats.
+    """
     largest = np.abs(terms).max(axis=(1, 2))
     total, most = math.fsum(largest), float(largest.max())
-    error = 2.0**-FRACTION_BITS / 2 + 2.0**-MEAN_BITS / 2 + 2.0**-49 * most
-    if error >= MOST_ERROR or total >= 2.0 ** (61 - FRACTION_BITS):
+    error = 2.0**-FRACTION_BITS / 2 + 2.0**-MEAN_BITS / 2 + (2.0**-49 * most if slack is None else slack)
+    if error >= MOST_ERROR or total >= LARGEST_TOTAL:
         raise Refused(
             "bad-input",
             f"the weights of these {len(terms):,} markers reach {most:,.0f} and add up to {total:,.0f}, "

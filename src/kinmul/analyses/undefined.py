@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 # So many entries in this sample's row of the whole square are undefined. A sample may have several records.
+# Between two cohorts, sample j of the second is −1 − j.
 UNDEFINED = np.dtype([("sample", "<i4"), ("entries", "<i4")])
 
 Records = NDArray[np.void]

@@ -21,14 +21,21 @@ Summands = NDArray[np.int64]
 
 
 def summands(
-    counts: bytes, method: str, fraction_bits: int, cutoff: float, *, haploid: bool = False
+    counts: bytes,
+    method: str,
+    fraction_bits: int,
+    cutoff: float,
+    given: terms.Given = terms.NOTHING,
+    *,
+    haploid: bool = False,
 ) -> Summands:
     """At each marker, a pair's term less the cutoff is at most its weighted product and two allowances."""
     if not 0 < cutoff <= 4:
         raise ValueError(f"a cutoff of {cutoff} could overflow the screen")
-    frequent, counted = np.frombuffer(counts, "<i4").reshape(-1, 4).T, terms.of_marker_count(counts, method)
+    frequent = np.frombuffer(counts, "<i4").reshape(-1, 4).T
+    counted = terms.of_each_call(terms.that_count(counts, method, given))
     found = np.empty((frequent.shape[1], 21), np.int64)
-    for span, whole in terms.rounded(counts, method, fraction_bits, haploid=haploid):
+    for span, whole in terms.rounded(counts, method, fraction_bits, None, given, haploid=haploid):
         exact = (whole[0, 0] + whole[1, 1] - whole[0, 1] - whole[1, 0]) / _UNIT
         step = np.ldexp(1.0, (np.frexp(exact)[1] - 5).clip(0))
         weights = (np.floor(exact / step + 0.5) * step).clip(0, 16_384).astype(np.int64)

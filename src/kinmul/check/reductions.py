@@ -23,6 +23,11 @@ class Tile(NamedTuple):
     columns: range
     markers: int
     products: Sequence[Array]  # padded at the table's edge
+    between: bool = False  # it is of a relationship matrix between two cohorts, which has no diagonal
+
+    @property
+    def has_diagonal(self) -> bool:
+        return self.rows == self.columns and not self.between
 
     def bands(self) -> Iterator[tuple[slice, list[Array]]]:
         """A few rows at a time, with their part of each product."""
@@ -58,6 +63,10 @@ class Scale(NamedTuple):
     limb_bits: int
     fraction_bits: int
     mean_bits: int
+    at_mean: bool = False  # every pair has `tile.markers`
+    weight: float | None = None  # of all those, if that is not their number
+    weight_limb_bits: int = 0
+    factor: float = 1  # by which the terms are too large
 
 
 def large_entries(stored: Array, tile: Tile, minimum: float, found: Array | None) -> bool:
@@ -106,20 +115,34 @@ def _selected(selection: Selection, pairs: Fields) -> Fields:
 def relationships(
     stored: Array, tile: Tile, minimum: float | None, scale: Scale, recounted: Array | None
 ) -> bool:
-    """The products are the limbs, and then each pair's number of markers unless that is `tile.markers`."""
+    """After the terms' limbs may come those of each pair's weight, and then its number of markers."""
     error = 2.0 ** -(scale.mean_bits + 1)
     if recounted is not None and minimum is not None:
         rows, columns, sums, markers = tile.located(recounted)
+        markers = np.full_like(markers, tile.markers) if scale.at_mean else markers
         values = _quotients(np.ldexp(sums, -scale.fraction_bits), markers)
         return _sparse_matrix(stored, tile, [rows, columns, markers, values], minimum, error)
 
+    def joined(limbs: Fields, bits: int) -> Array:
+        return np.asarray(
+            np.ldexp(sum(limb << nth * bits for nth, limb in enumerate(limbs)), -scale.fraction_bits)
+        )
+
     def entries(products: Fields) -> Fields:
         limbs, shared = products[: scale.limbs], products[scale.limbs :]
-        total = np.sum([limb << nth * scale.limb_bits for nth, limb in enumerate(limbs)], axis=0)
-        markers = shared[0] if shared else np.array(tile.markers)
-        return _quotients(total * 2.0**-scale.fraction_bits, markers), *shared
+        weight = shared[0] if shared else np.array(scale.weight or tile.markers)
+        weight = joined(shared[:-1], scale.weight_limb_bits) if shared[1:] else weight
+        return _quotients(joined(limbs, scale.limb_bits) / scale.factor, weight), *shared[-1:]
 
     return _matrix(stored, tile, ((some, entries(each)) for some, each in tile.bands()), minimum, error)
+
+
+def by_matrix(products: Fields, matrices: int, *, leave_out: bool) -> Array | list[Fields]:
+    """Each matrix's sums, from each group's products in turn."""
+    if matrices == 1:
+        return [products]
+    groups = np.array(products, np.int64).reshape(matrices, -1, *products[0].shape)
+    return np.subtract(groups.sum(axis=0), groups, out=groups) if leave_out else groups
 
 
 def centring(counts: Array) -> tuple[int, int, int]:
@@ -171,17 +194,17 @@ def _matrix(
     found = []
     for some, (values, *shared) in bands:
         (rows, columns), hopeful = tile.samples(some), values >= minimum - _margin(minimum, error)
-        if tile.rows == tile.columns:
+        if tile.has_diagonal:
             hopeful = (hopeful & (rows < columns)) | (rows == columns)
         found.append(_where(hopeful, rows, columns, shared[0] if shared else np.array(tile.markers), values))
     return _sparse_matrix(stored, tile, list(map(np.concatenate, zip(*found, strict=True))), minimum, error)
 
 
 def _sparse_matrix(stored: Array, tile: Tile, entries: Fields, minimum: float, error: float) -> bool:
-    """It holds the lower triangle, and the whole diagonal."""
+    """That of one cohort holds the lower triangle, and the whole diagonal."""
     rows, columns, markers, values = entries
-    diagonal = (rows == columns) & (tile.rows == tile.columns)
-    return _keeps(stored, [columns, rows, markers, values], minimum, diagonal, error)
+    places = [rows, columns] if tile.between else [columns, rows]
+    return _keeps(stored, [*places, markers, values], minimum, (rows == columns) & tile.has_diagonal, error)
 
 
 def _keeps(stored: Array, records: Fields, minimum: float, always: Array, error: float) -> bool:

@@ -8,6 +8,7 @@ The check does not trust the product's terms. It works them out from the counts,
 
 import math
 from collections.abc import Callable, Iterator
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -18,43 +19,83 @@ from kinmul.check.freivalds import TRIALS, Sketch
 _SLAB = 4096  # markers whose terms are worked out at a time, so that only the result is large
 
 
-def mean_variance(counts: bytes) -> float:
-    """Over the markers that have a call. `counts` has four int32 each."""
-    table = np.frombuffer(counts, "<i4").reshape(-1, 4)
-    has_call = np.asarray(table[:, :3].any(axis=1))
+class Given(NamedTuple):
+    """What the user has said of each marker. The weights are as the job has scaled them."""
 
-    def variances() -> Iterator[float]:
-        for at in range(0, len(table), _SLAB):
-            none, one, two, _ = table[at : at + _SLAB][has_call[at : at + _SLAB]].T
-            counted, other = 2.0 * two + one, 2.0 * none + one
-            yield from (counted * other / 2 / np.square((counted + other) / 2)).tolist()
+    frequencies: NDArray[np.float64] | None = None
+    weights: NDArray[np.float64] | None = None
+    lifted: bool = False  # each term that is needed has 2⁻²⁷ added
 
-    return math.fsum(variances()) / int(has_call.sum())
+
+NOTHING = Given()
+
+
+def _alleles(counts: bytes, given: Given) -> tuple[NDArray[np.float64], ...]:
+    """Each marker's copies of the counted allele and of the other, and the samples that have them."""
+    if given.frequencies is not None:
+        return given.frequencies * 2, 2 - given.frequencies * 2, np.ones(len(given.frequencies))
+    none, one, two, _ = np.frombuffer(counts, "<i4").reshape(-1, 4).T
+    counted, other = 2.0 * two + one, 2.0 * none + one
+    return counted, other, (counted + other) / 2
+
+
+def mean_variance(counts: bytes, given: Given = NOTHING, among: NDArray[np.bool_] | None = None) -> float:
+    """Over those of these markers that have a frequency. `counts` has four int32 each."""
+
+    def parts(power: int) -> Iterator[float]:
+        for at in range(0, len(counts) // 16, _SLAB):
+            span = slice(at, at + _SLAB)
+            frequencies, weights = (None if each is None else each[span] for each in given[:2])
+            counted, other, samples = _alleles(counts[16 * at : 16 * span.stop], Given(frequencies))
+            used = (samples > 0) if among is None else (samples > 0) & among[span]
+            each = (counted[used] * other[used] / 2 / np.square(samples[used])) ** power
+            yield from (each if weights is None else each * weights[used]).tolist()
+
+    return math.fsum(parts(1)) / math.fsum(parts(0))
+
+
+def that_count(
+    counts: bytes, method: str, given: Given = NOTHING, *, at_mean: bool = False
+) -> NDArray[np.bool_]:
+    """The markers over which an entry is a mean."""
+    counted, other, samples = _alleles(counts, given)
+    left_out = np.zeros(len(samples), bool)
+    if method == "gcta" or (method == "vanraden" and at_mean):
+        left_out = (counted == 0) | (other == 0) if method == "gcta" else samples == 0
+    return np.asarray(~left_out)
 
 
 def rounded(
-    counts: bytes, method: str, fraction_bits: int, variance: float | None = None, *, haploid: bool = False
+    counts: bytes,
+    method: str,
+    fraction_bits: int,
+    variance: float | None = None,
+    given: Given = NOTHING,
+    *,
+    haploid: bool = False,
 ) -> Iterator[tuple[slice, NDArray[np.int64]]]:
     """The rounded terms of a few markers at a time, as (3, 3, markers).
 
     If `counts` are those of only some markers, VanRaden's method needs the `mean_variance` of all.
     """
-    none, one, two, _ = np.frombuffer(counts, "<i4").reshape(-1, 4).T
-    counted, other = 2.0 * two + one, 2.0 * none + one
-    samples, divisor = (counted + other) / 2, counted * other / 2
+    counted, other, samples = _alleles(counts, given)
+    divisor = counted * other / 2
     if method == "vanraden":
         squares = np.square(samples[samples > 0])
-        divisor[samples > 0] = squares * (variance or mean_variance(counts))
+        divisor[samples > 0] = squares * (variance or mean_variance(counts, given))
     elif method not in ("gcta", "plink2"):
         raise ValueError(f"the check does not know the method {method!r}")
     if haploid:
         divisor *= 2
-    divisor[(counted == 0) | (other == 0)] = np.inf
+    if method != "vanraden" or given.frequencies is None:
+        divisor[(counted == 0) | (other == 0)] = np.inf
     for at in range(0, len(divisor), _SLAB):
         span = slice(at, at + _SLAB)
         deviations = np.array([-counted[span], samples[span] - counted[span], other[span]])
-        terms = np.ldexp(deviations[:, None] * deviations / divisor[span], fraction_bits)
-        yield span, np.rint(terms).astype(np.int64)
+        terms = deviations[:, None] * deviations / divisor[span]
+        weights = np.ones(terms.shape[2]) if given.weights is None else given.weights[span]
+        terms = terms * weights + 2.0**-27 * given.lifted * (np.isfinite(divisor[span]) & (weights > 0))
+        yield span, np.rint(np.ldexp(terms, fraction_bits)).astype(np.int64)
 
 
 def of_relationship(
@@ -63,23 +104,26 @@ def of_relationship(
     fraction_bits: int,
     digit: Callable[[NDArray[np.int64]], NDArray[np.int64]],
     variance: float | None = None,
+    given: Given = NOTHING,
     *,
     haploid: bool = False,
 ) -> NDArray[np.int32]:
     """One digit of the rounded terms, as (3, 3, markers)."""
     found = np.empty((3, 3, len(counts) // 16), np.int32)
-    for span, whole in rounded(counts, method, fraction_bits, variance, haploid=haploid):
-        found[:, :, span] = digits = digit(whole)
-        if not np.array_equal(found[:, :, span], digits):
-            raise ValueError("terms of over 32 bits could overflow the check")
+    for span, whole in rounded(counts, method, fraction_bits, variance, given, haploid=haploid):
+        found[:, :, span] = _narrow(digit(whole))
     return found
 
 
-def of_marker_count(counts: bytes, method: str) -> NDArray[np.int32]:
-    """The terms, as (3, 3, markers), whose sum is a pair's number of markers: 1, or 0 for one left out."""
-    none, one, two, _ = np.frombuffer(counts, "<i4").reshape(-1, 4).T
-    both_alleles = (one > 0) | ((none > 0) & (two > 0))
-    return np.broadcast_to((both_alleles | (method != "gcta")).astype(np.int32), (3, 3, len(one)))
+def of_each_call(values: NDArray[np.integer] | NDArray[np.bool_]) -> NDArray[np.int32]:
+    """The terms, as (3, 3, markers), by which a marker adds its value whenever both samples have a call."""
+    return np.broadcast_to(_narrow(values), (3, 3, len(values)))
+
+
+def _narrow(terms: NDArray[np.integer] | NDArray[np.bool_]) -> NDArray[np.int32]:
+    if not np.array_equal(narrow := terms.astype(np.int32), terms):
+        raise ValueError("terms of over 32 bits could overflow the check")
+    return narrow
 
 
 def digit(terms: NDArray[np.int64], *, place: int, places: int, bits: int) -> NDArray[np.int64]:
@@ -108,6 +152,19 @@ def expected(left: Sketch, right: Sketch, terms: NDArray[np.int32]) -> list[int]
     totals = np.empty((TRIALS, 16), np.uint8)
     library.call("weigh_terms", lefts, rights, stride, terms, markers, totals)
     return [int.from_bytes(total.tobytes(), "little", signed=True) for total in totals]
+
+
+def expected_among(
+    left: Sketch, right: Sketch, terms: NDArray[np.int32], among: NDArray[np.bool_]
+) -> list[int]:
+    """As `expected`, over these markers alone."""
+    if not among.any():
+        return [0] * TRIALS
+    first, end = int(among.argmax()) // 4, -(-(len(among) - int(among[::-1].argmax())) // 4)  # packed bytes
+    left, right = (
+        Sketch(each.weights, each.sums.reshape(TRIALS, 12, -1)[:, :, first:end]) for each in (left, right)
+    )
+    return expected(left, right, terms[:, :, 4 * first : 4 * end] * among[4 * first : 4 * end])
 
 
 def expected_of_wide(left: Sketch, right: Sketch, terms: NDArray[np.int64]) -> list[int]:

@@ -39,6 +39,14 @@ Missing = Annotated[Literal["refuse", "pairwise"], Option(help=OPTIONS["missing"
 AllChromosomes = Annotated[
     bool, Option("--all-chromosomes", help="Count X, Y and MT (23, 24, 26) too.", rich_help_panel=_READING)
 ]
+ReadFreq = Annotated[
+    Path | None,
+    Option(help="For a matrix: an .afreq file of plink2, whose frequencies replace the samples'."),
+]
+Weights = Annotated[Path | None, Option(help="For a matrix: a file with each marker's ID and its weight.")]
+Partition = Annotated[
+    Path | None, Option(help="A file with each marker's ID and its group, for the matrices PREFIX.GROUP.")
+]
 Screen = Annotated[
     Literal["auto", "full", "sampled"],
     Option(

@@ -19,10 +19,10 @@ from kinmul.client import facts
 from kinmul.client.connection import connect
 from kinmul.client.export import destinations, kin0
 from kinmul.client.export.draft import drafting
-from kinmul.client.job import Job
+from kinmul.client.job import AnyMatrix, Job
 from kinmul.client.requests import Computing, request_above, request_table
 from kinmul.client.results.components import Scores
-from kinmul.client.results.grm import Format, RelationshipMatrix, SparseRelationshipMatrix
+from kinmul.client.results.grm import Format
 from kinmul.client.results.pairs import Pairs, read_preferred
 from kinmul.client.results.sparse import SparseTable
 from kinmul.client.results.table import Table
@@ -97,9 +97,7 @@ def fetch(
     elif job.info.reducer in OF_SEVERAL_STEPS:
         download_components(cast(Job[Scores], job), out, json)
     elif job.info.reducer in OF_RELATIONSHIPS:
-        download_matrix(
-            cast(Job[RelationshipMatrix | SparseRelationshipMatrix], job), out, format or "gcta", json
-        )
+        download_matrix(cast(Job[AnyMatrix], job), out, format or "gcta", json)
     else:
         (destinations.check_destination if job.info.reducer == "table" else destinations.check_text)(out)
         _download(cast(Job[Table | SparseTable], job), out, json)
@@ -124,6 +122,9 @@ def verify(
     unrelated: Annotated[
         Path | None, typer.Option(help="For a .kin0 file, its list of unrelated samples.")
     ] = None,
+    read_freq: options.ReadFreq = None,
+    weights: options.Weights = None,
+    partition: options.Partition = None,
     reading: Reading = options.READING,
     all_chromosomes: options.AllChromosomes = False,
     json: options.Json = False,
@@ -147,6 +148,9 @@ def verify(
             batches=batch or (),
             onto=onto,
             unrelated=unrelated,
+            read_freq=read_freq,
+            weights=weights,
+            partition=partition,
             all_chromosomes=all_chromosomes,
             **options.keywords(reading),
         )

@@ -10,7 +10,8 @@ from kinmul.client.cohorts.inputs import Input
 from kinmul.client.connection import Client, connect
 from kinmul.client.export.destinations import check_apart
 from kinmul.client.export.kin0 import check_unrelated
-from kinmul.client.job import Job
+from kinmul.client.job import AnyMatrix, Job
+from kinmul.client.marker_files import ByMarker, MarkerOptions
 from kinmul.client.pc_relate import Adjusting, Pcs, request_matrix, request_pairs
 from kinmul.client.pca import Training
 from kinmul.client.requests import (
@@ -20,6 +21,8 @@ from kinmul.client.requests import (
     request_table,
 )
 from kinmul.client.results.grm import RelationshipMatrix, SparseRelationshipMatrix
+from kinmul.client.results.grm_between import CrossMatrix, SparseCrossMatrix
+from kinmul.client.results.grm_groups import RelationshipMatrices
 from kinmul.client.results.pairs import Pairs, read_preferred
 from kinmul.client.results.sparse import SparseTable
 from kinmul.client.results.table import Table
@@ -242,79 +245,100 @@ def kinship(
     return pairs
 
 
+class _MatrixOptions(ReadingOptions, total=False):
+    """The keywords of `grm` that do not decide what it returns."""
+
+    method: Method | Literal["pc-relate"]
+    pcs: Pcs | None
+    train: Training | None
+    read_freq: ByMarker | None
+    weights: ByMarker | None
+    missing: Missing | None
+    align: bool
+    all_chromosomes: bool
+    p: int | None
+    q: int | None
+    workers: int | None
+    scheme: Scheme
+    reuse: bool
+
+
 @overload
 def grm(
     a: Input,
+    b: Client | None = None,
     client: Client | None = None,
     *,
-    method: Method | Literal["pc-relate"] = "gcta",
-    pcs: Pcs | None = None,
-    train: Training | None = None,
     sparse: None = None,
-    missing: Missing | None = None,
-    all_chromosomes: bool = False,
-    p: int | None = None,
-    q: int | None = None,
-    workers: int | None = None,
-    scheme: Scheme = "polynomial",
-    reuse: bool = True,
     detach: Literal[False] = False,
-    **options: Unpack[ReadingOptions],
+    **options: Unpack[_MatrixOptions],
 ) -> RelationshipMatrix: ...
-
-
 @overload
 def grm(
     a: Input,
+    b: Client | None = None,
     client: Client | None = None,
     *,
-    method: Method | Literal["pc-relate"] = "gcta",
-    pcs: Pcs | None = None,
-    train: Training | None = None,
     sparse: float,
-    missing: Missing | None = None,
-    all_chromosomes: bool = False,
-    p: int | None = None,
-    q: int | None = None,
-    workers: int | None = None,
-    scheme: Scheme = "polynomial",
-    reuse: bool = True,
     detach: Literal[False] = False,
-    **options: Unpack[ReadingOptions],
+    **options: Unpack[_MatrixOptions],
 ) -> SparseRelationshipMatrix: ...
-
-
 @overload
 def grm(
     a: Input,
+    b: Input,
     client: Client | None = None,
     *,
-    method: Method | Literal["pc-relate"] = "gcta",
-    pcs: Pcs | None = None,
-    train: Training | None = None,
+    sparse: None = None,
+    **options: Unpack[_MatrixOptions],
+) -> CrossMatrix: ...
+@overload
+def grm(
+    a: Input, b: Input, client: Client | None = None, *, sparse: float, **options: Unpack[_MatrixOptions]
+) -> SparseCrossMatrix: ...
+@overload
+def grm(
+    a: Input,
+    b: Client | None = None,
+    client: Client | None = None,
+    *,
+    by_chr: bool = False,
+    loco: bool = False,
+    partition: ByMarker | None = None,
+    **options: Unpack[_MatrixOptions],
+) -> RelationshipMatrices: ...
+@overload
+def grm(
+    a: Input,
+    b: Input | Client | None = None,
+    client: Client | None = None,
+    *,
     sparse: float | None = None,
-    missing: Missing | None = None,
-    all_chromosomes: bool = False,
-    p: int | None = None,
-    q: int | None = None,
-    workers: int | None = None,
-    scheme: Scheme = "polynomial",
-    reuse: bool = True,
+    by_chr: bool = False,
+    loco: bool = False,
+    partition: ByMarker | None = None,
     detach: Literal[True],
-    **options: Unpack[ReadingOptions],
-) -> Job[RelationshipMatrix | SparseRelationshipMatrix]: ...
+    **options: Unpack[_MatrixOptions],
+) -> Job[AnyMatrix]: ...
 
 
 @with_options
 def grm(
     a: Input,
+    b: Input | Client | None = None,
     client: Client | None = None,
     *,
     method: Method | Literal["pc-relate"] = "gcta",
     pcs: Pcs | None = None,
     train: Training | None = None,
     sparse: float | None = None,
+    read_freq: ByMarker | None = None,
+    weights: ByMarker | None = None,
+    by_chr: bool = False,
+    loco: bool = False,
+    partition: ByMarker | None = None,
     missing: Missing | None = None,
+    align: bool = False,
     all_chromosomes: bool = False,
     p: int | None = None,
     q: int | None = None,
@@ -323,12 +347,13 @@ def grm(
     reuse: bool = True,
     detach: bool = False,
     **options: Unpack[ReadingOptions],
-) -> RelationshipMatrix | SparseRelationshipMatrix | Job[RelationshipMatrix | SparseRelationshipMatrix]:
-    """The genomic relationship matrix over the autosomes, with the cohort's own allele frequencies.
+) -> AnyMatrix | Job[AnyMatrix]:
+    """The genomic relationship matrix over the autosomes, of one cohort or between two.
 
     Args:
         a: Samples by markers: a path, a pattern or a list of paths, an array, a DataFrame or DataArray,
             or a stored cohort, its ID or its name. A string that names both files and a cohort is refused.
+        b: The second cohort, whose samples are the columns. Without one, the client may stand here.
         client: By default `kinmul.connect()`.
         method: "gcta" standardises each marker by its own variance, and leaves out markers with one allele,
             as GCTA does. "plink2" counts those in the number of markers, as plink2 does.
@@ -339,6 +364,13 @@ def grm(
         train: For PC-Relate, unrelated samples that cover all ancestries, as `keep` takes them, or True or
             False for each. By default KING chooses them.
         sparse: Keeps only the diagonal and the entries of at least this value.
+        read_freq: An .afreq file of plink2, whose allele frequencies replace those of the samples. Or the
+            counted alleles' frequencies, in the forms that `weights` takes.
+        weights: A file with a marker's ID and its weight on each line, a dict or Series by the markers' IDs,
+            or an array with a weight for each marker that is used.
+        by_chr: Gives a matrix for each chromosome, by names such as "chr7".
+        loco: Gives a matrix without each chromosome, or without each group, by names such as "not7".
+        partition: Gives a matrix for each group of markers. It names the groups in the same forms.
         all_chromosomes: Counts X, Y and MT too, which are otherwise left out.
         p: The number of blocks into which the code cuts the rows. By default the planner chooses.
         q: The number of blocks into which the code cuts the columns.
@@ -347,16 +379,20 @@ def grm(
         reuse: False computes afresh although the same result is stored.
         detach: Returns the job once it is accepted, and does not wait for its `result()`.
     """
-    reading = Reading(missing=missing or Reading.missing, **options)
+    if isinstance(b, Client):
+        b, client = None, b
+    reading = Reading(missing=missing or Reading.missing, align=align, **options)
     computing = Computing(p=p, q=q, workers=workers, scheme=scheme, reuse=reuse)
     request = request_matrix(
         client or connect(),
         a,
+        b,
         reading,
         computing,
         Monitor(),
         Adjusting(method, pcs, train),
         cutoff=sparse,
         all_chromosomes=all_chromosomes,
+        markers=MarkerOptions(read_freq, weights, partition, by_chr=by_chr, loco=loco),
     )
     return request.submit() if detach else request.submit().result()

@@ -416,7 +416,9 @@ class Client:
         """Before it plans a relationship matrix, the service counts all of the cohort's genotypes."""
         if submission.reducer == "grm":
             with suppress(Refused):  # the submission may still be the retry of a job that was accepted
-                return counting_s(self.cohort(submission.a).info)
+                return sum(
+                    counting_s(self.cohort(each).info) for each in {submission.a, submission.b} if each
+                )
         return 0
 
     def job(self, job_id: str, *, everyone: bool = False) -> Job:

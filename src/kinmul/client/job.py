@@ -7,7 +7,7 @@ import time
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 from pathlib import Path
-from typing import Generic, cast
+from typing import Any, Generic, cast
 
 from typing_extensions import TypeVar
 
@@ -17,7 +17,9 @@ from kinmul.client import facts
 from kinmul.client.export.draft import Draft, drafting
 from kinmul.client.records import JobReport
 from kinmul.client.results.components import Components, Projections, Scores
-from kinmul.client.results.grm import RelationshipMatrix, SparseRelationshipMatrix, open_matrix
+from kinmul.client.results.grm import RelationshipMatrix, SparseRelationshipMatrix
+from kinmul.client.results.grm_between import CrossMatrix, SparseCrossMatrix
+from kinmul.client.results.grm_groups import RelationshipMatrices
 from kinmul.client.results.pairs import Pairs
 from kinmul.client.results.sparse import SparseTable
 from kinmul.client.results.table import Table
@@ -38,6 +40,20 @@ EARLY_POLL_S = 0.1  # at the end of a job whose tiles are fetched as they are co
 EARLY_ENTRIES = 16_000_000  # a smaller table is saved in less time than asking for its tiles would add
 MANIFEST_S = 10.0  # that a done job gets for its manifest, however little of the timeout is left
 LAST_LOOK_S = 1.0  # is allowed for an answer even if the caller's timeout has run out
+
+AnyMatrix = (
+    RelationshipMatrix | SparseRelationshipMatrix | RelationshipMatrices | CrossMatrix | SparseCrossMatrix
+)
+
+
+def open_matrix(service: ServiceConnection, manifest: models.Manifest) -> AnyMatrix:
+    reducer, is_whole = cast(Any, manifest.provenance)["plan"]["reducer"], manifest.minimum is None
+    if "between" in reducer:
+        return (CrossMatrix if is_whole else SparseCrossMatrix)(service, manifest)
+    if "names" in reducer.get("lists", {}):
+        return RelationshipMatrices(service, manifest)
+    return (RelationshipMatrix if is_whole else SparseRelationshipMatrix)(service, manifest)
+
 
 _READERS: dict[Kind, Callable[[ServiceConnection, models.Manifest], StoredResult]] = {
     "table": Table,

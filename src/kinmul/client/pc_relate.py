@@ -32,10 +32,10 @@ from kinmul.client.cohorts.cohort import Cohort
 from kinmul.client.cohorts.inputs import Input
 from kinmul.client.connection import Client
 from kinmul.client.export.pcs import GivenComponents
-from kinmul.client.job import Job, ResultT
+from kinmul.client.job import AnyMatrix, Job, ResultT
+from kinmul.client.marker_files import MarkerOptions
 from kinmul.client.requests import Computing, Monitor, PreparedJob, deleted_if_refused
 from kinmul.client.results.components import Scores
-from kinmul.client.results.grm import RelationshipMatrix, SparseRelationshipMatrix
 from kinmul.client.results.pairs import Pairs, training_rows
 from kinmul.client.transport.service import validated
 from kinmul.data.cohorts.name_lists import listed_in
@@ -105,6 +105,7 @@ def request_pairs(
 def request_matrix(
     client: Client,
     a: Input,
+    b: Input | None,
     reading: Reading,
     computing: Computing,
     monitor: Monitor,
@@ -112,11 +113,20 @@ def request_matrix(
     *,
     cutoff: float | None,
     all_chromosomes: bool,
-) -> PreparedJob[RelationshipMatrix | SparseRelationshipMatrix]:
+    markers: MarkerOptions,
+) -> PreparedJob[AnyMatrix]:
     """By any method."""
     if how.method != "pc-relate":
-        asked, method = (client, a, reading, computing, monitor), cast(Method, how.method)
-        return requests.request_grm(*asked, method=method, cutoff=cutoff, all_chromosomes=all_chromosomes)
+        asked, method = (client, a, b, reading, computing, monitor), cast(Method, how.method)
+        return requests.request_grm(
+            *asked, method=method, cutoff=cutoff, all_chromosomes=all_chromosomes, markers=markers
+        )
+    if markers or b is not None:
+        raise Refused(
+            "bad-input",
+            "PC-Relate's matrix is of one cohort, with its own frequencies and no weights or groups; leave "
+            "those out, and make one cohort of two with `kinmul cohorts merge`",
+        )
     if cutoff is None:
         raise Refused("bad-input", "PC-Relate's matrix is sparse; give a cutoff, such as --sparse 0.05")
     return _request(client, a, reading, computing, monitor, how, "pc-relate-grm", cutoff, all_chromosomes)

@@ -123,6 +123,9 @@ class RoundingRecord(TypedDict):
     limb_bits: int
     bounds: list[int]  # on the size of each limb's sums
     error: float  # a proven bound on the absolute error of every entry
+    divisors: NotRequired[list[dict[str, float]]]  # for each matrix: its "markers", "weight" and "variance"
+    weight_bits: NotRequired[int]  # the markers' weights were multiplied by 2 to this power
+    of_weights: NotRequired[dict[str, object]]  # how those were rounded, if each pair has its own sum
 
 
 class Provenance(TypedDict):

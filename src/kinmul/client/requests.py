@@ -1,7 +1,7 @@
 """Turns a user's inputs into a job request, for Python's functions and the command line alike."""
 
 import warnings
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from dataclasses import dataclass, replace
@@ -17,8 +17,8 @@ from kinmul.client.cohorts.deriving import StoredSource
 from kinmul.client.cohorts.inputs import Input, read_inputs, resolve
 from kinmul.client.cohorts.lookups import spread
 from kinmul.client.connection import Client
-from kinmul.client.job import Job, ResultT, prepare_for_results
-from kinmul.client.results.grm import RelationshipMatrix, SparseRelationshipMatrix
+from kinmul.client.job import AnyMatrix, Job, ResultT, prepare_for_results
+from kinmul.client.marker_files import MarkerOptions
 from kinmul.client.results.pairs import Pairs
 from kinmul.client.results.sparse import SparseTable
 from kinmul.client.results.table import Table
@@ -161,6 +161,7 @@ def request_kinship(
 def request_grm(
     client: Client,
     a: Input,
+    b: Input | None,
     reading: Reading,
     computing: Computing,
     monitor: Monitor,
@@ -168,10 +169,37 @@ def request_grm(
     method: Method,
     cutoff: float | None,
     all_chromosomes: bool,
-) -> PreparedJob[RelationshipMatrix | SparseRelationshipMatrix]:
-    fields = {"reducer": "grm", "method": method, "minimum": cutoff, "all_chromosomes": all_chromosomes}
+    markers: MarkerOptions,
+) -> PreparedJob[AnyMatrix]:
+    fields: dict[str, object] = {
+        "reducer": "grm",
+        "method": method,
+        "minimum": cutoff,
+        "all_chromosomes": all_chromosomes,
+    }
     validated(models.Submission, a="a", **fields)  # so that a mistake shows before the upload
-    cohorts = _store(client, a, None, replace(reading, autosomes_if_known=not all_chromosomes), monitor)
+    if markers.has_groups and (b is not None or cutoff is not None):
+        raise Refused(
+            "bad-input",
+            "--by-chr, --loco and --partition give whole matrices of one cohort; leave out B and --sparse",
+        )
+
+    def match(sources: Sequence[Source]) -> None:
+        fields["marker_lists"] = markers.request(matched := markers.match(sources))
+        if "groups" in markers.given and (unused := markers.unused_groups(matched)):
+            monitor.note(
+                f"No marker is left of these groups, so they get no matrix: {', '.join(unused[:20])}."
+            )
+
+    autosomal = replace(
+        reading,
+        autosomes_if_known=not all_chromosomes,
+        missing="pairwise" if reading.missing == "mean" else reading.missing,
+    )
+    cohorts = _store(client, a, b, autosomal, monitor, on_reading=match if markers else None)
+    if b is not None and cohorts.cohorts[0].id == cohorts.cohorts[-1].id:
+        with deleted_if_refused(cohorts.uploaded):
+            raise Refused("bad-input", "A and B are the same cohort; leave out B")
     return _request(client, cohorts, reading, computing, **fields)
 
 
@@ -192,18 +220,28 @@ def _store(
     reading: Reading,
     monitor: Monitor,
     pairs: Literal["products", "kinship"] | None = None,
+    on_reading: Callable[[Sequence[Source]], None] | None = None,
 ) -> _Stored:
-    """`pairs` says what is wanted of the two, if that allows a lookup to leave its panel as it is."""
+    """`pairs` says what is wanted of the two, if that allows a lookup to leave its panel as it is.
+
+    `on_reading` is shown the filtered and matched cohorts, before anything is uploaded.
+    """
+    if reading.missing == "mean":
+        raise Refused(
+            "bad-input", "--missing mean is only for `grm`, and not PC-Relate's; use --missing pairwise"
+        )
     client.me()  # a wrong address or token should show before the files are read
     a, b = resolve(client._service, a), None if b is None else resolve(client._service, b)
     given = [a] if b is None else [a, b]
     sides: Sequence[Cohort | Source] = [side for side in given if isinstance(side, Cohort)]
     lookup, markers_of, new_from = None, None, list(map(_first_newcomer, sides))
-    if len(sides) < len(given) or reading.filters:  # or else no labels need be fetched
+    if len(sides) < len(given) or reading.filters or on_reading:  # or else no labels need be fetched
         with monitor.reading():
             sources = read_inputs(a, b, reading.for_upload())
         for note in mostly_not_found(sources, reading):
             monitor.note(note)
+        if on_reading:
+            on_reading(sources)
         lookup = spread(sources, either_allele=pairs == "kinship") if pairs else None
         markers_of, new_from = _with_the_same_markers(sources), list(map(_first_newcomer, sources))
         sides = [_unchanged(client, source) or source for source in lookup or sources]

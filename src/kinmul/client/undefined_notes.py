@@ -1,6 +1,6 @@
 """The warnings of a relationship matrix's undefined entries, which its readers and `verify` both give."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -17,12 +17,7 @@ def describe(counts: NDArray[np.int64], ids: SourceLabels, *, sparse: bool) -> l
     empty = np.flatnonzero(counts == len(counts))  # only such a sample's own entry is undefined
     others = np.where(counts == len(counts), 0, counts - len(empty))
     pairs = (int(counts.sum()) - len(empty)) // 2
-    fate = (
-        "A sparse matrix leaves them out as if they were unrelated, though they may even be duplicates."
-        if sparse
-        else "Their entries are NaN, which programs such as GEMMA cannot use."
-    )
-    sentences = [f"Pairs of samples that share no called marker, and have no relationship: {pairs:,}.", fate]
+    sentences = [_of_pairs(pairs, sparse)]
     if len(empty):
         sentences.append(
             f"Samples without any call that counts, whose own entry is NaN too ({len(empty):,}): "
@@ -35,6 +30,28 @@ def describe(counts: NDArray[np.int64], ids: SourceLabels, *, sparse: bool) -> l
             "Leave out failed samples with --mind, or compute a matrix for each panel with --keep."
         )
     return [" ".join(sentences)]
+
+
+def describe_between(counts: NDArray[np.int64], ids: SourceLabels, *, sparse: bool) -> list[str]:
+    """As `describe`, between two cohorts whose samples are `stacked`."""
+    rows = np.argsort(-counts, kind="stable")[: np.count_nonzero(counts)]
+    who = f"The samples with most such pairs: {named(rows, ids)}. Leave out failed samples with --mind."
+    return [f"{_of_pairs(int(counts.sum()) // 2, sparse)} {who}"] if len(rows) else []
+
+
+def stacked(sides: Sequence[SourceLabels], shape: tuple[int, int]) -> SourceLabels:
+    """The IDs of A's samples, and then of B's."""
+    everyone = [(side, row) for side, samples in zip(sides, shape, strict=True) for row in range(samples)]
+    return SourceLabels([side.iid(row) for side, row in everyone], [side.fid(row) for side, row in everyone])
+
+
+def _of_pairs(pairs: int, sparse: bool) -> str:
+    fate = (
+        "A sparse matrix leaves them out as if they were unrelated, though they may even be duplicates."
+        if sparse
+        else "Their entries are NaN, which programs such as GEMMA cannot use."
+    )
+    return f"Pairs of samples that share no called marker, and have no relationship: {pairs:,}. {fate}"
 
 
 def describe_doubt(calls: NDArray[np.integer], markers: int, ids: SourceLabels) -> list[str]:

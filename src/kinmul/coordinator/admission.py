@@ -10,23 +10,21 @@ from dataclasses import dataclass, replace
 from functools import cached_property
 
 import msgspec
-import numpy as np
 
-from kinmul.analyses import chips, terms
-from kinmul.analyses.centring import Centring
 from kinmul.analyses.grm import GrmReducer
 from kinmul.analyses.kinds import BY_KIND, WITH_NUMBERS, AnyReducer
+from kinmul.analyses.marker_lists import NO_LISTS, Lists
 from kinmul.analyses.pc_relate import PcRelate
 from kinmul.analyses.steps.interface import DIGITS, Analysis
 from kinmul.analyses.steps.pca import Pca
 from kinmul.builds import this_build
-from kinmul.coordinator import counted_alleles, relating, sampling, steps
+from kinmul.coordinator import counted_alleles, matrices, relating, sampling, steps
 from kinmul.coordinator.cohorts import labels
 from kinmul.coordinator.earlier import content_hash, plan_around
 from kinmul.coordinator.plans import Planned
 from kinmul.coordinator.reports import plan_info
 from kinmul.coordinator.service import Service, not_found
-from kinmul.data.chunks import compress, digest
+from kinmul.data.chunks import digest
 from kinmul.data.cohorts.source import IF_MERGED
 from kinmul.data.species import Declaration
 from kinmul.errors import Refused, Unavailable
@@ -46,9 +44,8 @@ from kinmul.planning.costs import Forecast, predict, tile_count
 from kinmul.planning.plan import CohortFacts, Plan, Request
 from kinmul.planning.planner import plan_for
 from kinmul.planning.steps import plan_steps
-from kinmul.protocol import count_sums, models, numbers
+from kinmul.protocol import models
 from kinmul.scheduling import fairness
-from kinmul.store import keys
 from kinmul.store.client import Changed
 
 # The limits of small and of medium jobs, in seconds of the whole pool. A user's jobs are counted in each
@@ -56,7 +53,6 @@ from kinmul.store.client import Changed
 SIZE_CLASSES_S = (1, 30)
 REMEMBERED_MARKER_LISTS = 4096
 STORE_COUNTS_S = 10.0  # a client hangs up after 30 s
-MOST_RELATED = 1 << 24  # samples. No plan has so many, but they are counted and listed before it is made
 
 log = logging.getLogger(__name__)
 
@@ -71,6 +67,7 @@ class ResolvedSubmission:
     b: CohortRecord
     attempt: str | None = None
     haploid: bool = False  # the cohort is declared so, and that changes the result
+    lists: Lists = NO_LISTS
 
     @cached_property
     def reducer(self) -> AnyReducer:
@@ -80,6 +77,10 @@ class ResolvedSubmission:
     def _asked_reducer(self) -> AnyReducer:
         if self.asked.new_from and self.asked.reducer != "kinship":
             raise Refused("bad-input", "only KING's kinship can be limited to the new pairs")
+        if self.asked.reducer != "grm" and (self.asked.missing == "mean" or self.asked.marker_lists):
+            raise Refused(
+                "bad-input", 'only the reducer "grm" takes marker_lists, or "mean" for missing calls'
+            )
         if part := relating.reducer_for(self.asked, self.a.facts, self.b.facts):
             return part
         if analysis := steps.analysis_for(self.asked, self.a.facts, self.b.facts):
@@ -94,6 +95,8 @@ class ResolvedSubmission:
                     f"new_from needs a number for each cohort, up to {sizes}, and must leave a new sample",
                 )
             reducer = msgspec.structs.replace(reducer, new_from=(new_from[0], new_from[-1]))
+        if isinstance(reducer, GrmReducer):
+            reducer = matrices.with_options(reducer, self.asked, self.lists)
         return reducer.with_method(self.asked.method) if self.asked.method else reducer
 
     @cached_property
@@ -137,7 +140,9 @@ class ResolvedSubmission:
             ]
         if self.asked.split_both:
             fitting = [table for table in fitting if min(table.plan.p, table.plan.q) >= 2]
-        if isinstance(self.reducer, Analysis | PcRelate) or self.asked.new_from:  # it has no transpose
+        if (
+            isinstance(self.reducer, Analysis | PcRelate | GrmReducer) or self.asked.new_from
+        ):  # it has no transpose
             fitting = [table for table in fitting if table.content == self.contents[0]]
         return min(fitting, key=lambda table: table.content != self.contents[0], default=None)
 
@@ -224,8 +229,7 @@ async def _admit(service: Service, resolved: ResolvedSubmission) -> JobRecord:
         plan = msgspec.structs.replace(plan, model=resolved.b.facts)
     if plan.protocol:
         await _require_upgraded(service, pool, plan.protocol)
-    if plan.marker_counts:
-        await _store_counts(service, keys.cohort_chunk(plan.a.id, plan.marker_counts), counts)
+    await asyncio.gather(*(_store_counts(service, *each) for each in counts.items()))
     rate = pool.rate
     work = Work(
         plan=plan,
@@ -243,6 +247,7 @@ async def _admit(service: Service, resolved: ResolvedSubmission) -> JobRecord:
             before.served,
             before.served_work,
         ),
+        marker_lists=await service.aside(resolved.lists.pack) if plan.has_marker_lists else None,
     )
     job = await jobs.accept(resolved.job_request, work)
     service.runner.wake()
@@ -281,51 +286,14 @@ async def _store_counts(service: Service, key: str, counts: bytes) -> None:
         service.stored_counts.add(key)
 
 
-async def _request(service: Service, resolved: ResolvedSubmission) -> tuple[Request, bytes]:
-    """What the planner needs. For a reducer with terms, also the compressed counts that they come from."""
+async def _request(service: Service, resolved: ResolvedSubmission) -> tuple[Request, dict[str, bytes]]:
+    """What the planner needs. For a reducer with terms, also the counts that they come from, to be stored."""
     request = resolved.request(service.config.policy.split_both)
     if resolved.asked.screen == "sampled" and (refusal := sampling.obstacle(request)):
         raise refusal
     if not request.reducer.has_terms:
-        return request, b""
-    cohort, checksums = request.a, list[int]()
-    if cohort.samples > MOST_RELATED:
-        raise Refused(
-            "bad-input",
-            f"cohort {cohort.id} has {cohort.samples:,} samples, and a relationship matrix may have "
-            f"{MOST_RELATED:,}; keep fewer",
-        )
-    service.runner.require_workers_in_service()  # its plan needs their counts, so it cannot wait in the queue
-    counts = await service.runner.deriver.count(resolved.user, cohort, checksums=checksums)
-    request = msgspec.structs.replace(request, counts_checksum=count_sums.total(checksums))
-
-    def round_terms() -> tuple[Request, bytes]:
-        # The workers test this too. Here it lets the client submit again, where there the job would fail.
-        if count_sums.checksum(cohort.digest, counts, np.arange(cohort.samples)) != request.counts_checksum:
-            log.error("the counts of cohort %s were spoilt in this machine; test its memory", cohort.id)
-            raise Unavailable(f"a coordinator has added up the counts of cohort {cohort.id} wrongly")
-        packed = terms.pack_counts(counts)
-        if request.reducer.centres(has_missing=request.a.missing > 0):
-            Centring.of(counts)  # which refuses a cohort that cannot be centred
-            return msgspec.structs.replace(request, centred_by=digest(packed)), bytes(compress(packed))
-        rounding = request.reducer.rounding(counts, digest(packed))
-        return msgspec.structs.replace(request, rounding=rounding), bytes(compress(packed))
-
-    request, stored = await service.aside(round_terms)
-    if isinstance(request.reducer, GrmReducer) and request.reducer.method == "vanraden" and cohort.missing:
-        rescaled = await _rescaled(service, resolved.user, cohort, counts)
-        request = msgspec.structs.replace(request, rescaled=rescaled)
-    return request, stored
-
-
-async def _rescaled(
-    service: Service, user: str, cohort: CohortFacts, counts: terms.Counts
-) -> chips.Rescaled | None:
-    """Has the workers add up the variances of each sample's markers."""
-    weights = await service.aside(chips.weights, counts)
-    frame = await service.aside(numbers.compress, weights)
-    [tally], _ = await service.runner.deriver.tally(user, cohort, np.arange(cohort.samples), (frame,))
-    return await service.aside(chips.rescaled, weights, tally)
+        return request, {}
+    return await matrices.with_terms(service, resolved.user, request, resolved.lists)
 
 
 def room_for(plan: Plan) -> int:
@@ -384,13 +352,20 @@ async def _resolve(service: Service, user: str, asked: models.Submission) -> Res
         if asked.missing == "refuse" and not is_numbers:
             _refuse_missing(reference, found[reference].facts)
     resolved = ResolvedSubmission(user, asked, found[references[0]], found[references[1]])
+    if asked.marker_lists:
+        lists = await service.aside(matrices.lists_of, asked.marker_lists, resolved.a.facts.markers)
+        resolved = replace(resolved, lists=lists)
     if resolved.reducer.needs_autosomes:
+        are_haploid = set[bool]()
         for cohort in {cohort.facts.id: cohort for cohort in (resolved.a, resolved.b)}.values():
             species = await _declared_species(service, user, cohort)
+            are_haploid.add(bool(species and species.haploid))
             if species and species.haploid:
                 resolved = _as_haploid(resolved, cohort)
             if not asked.all_chromosomes:
                 await _refuse_sex_chromosomes(service, user, cohort, species.autosomes if species else None)
+        if len(are_haploid) > 1:
+            raise Refused("bad-input", "only one of the two cohorts is declared haploid; declare both alike")
     for reference in references[: 1 if asked.reducer in WITH_NUMBERS else 2]:
         _refuse_numbers(reference, found[reference])
     await _match_markers(service, resolved)
@@ -411,7 +386,8 @@ def _refuse_missing(reference: str, cohort: CohortFacts) -> None:
         raise Refused(
             "bad-input",
             f"cohort {reference!r} has {cohort.missing:,} missing calls; impute or filter them, or "
-            f"pass --missing pairwise to count over the markers called in both samples. {IF_MERGED}: upload "
+            f"pass --missing pairwise to count over the markers called in both samples, or for `grm --method "
+            f"vanraden` --missing mean. {IF_MERGED}: upload "
             "the files again with --absent merged",
         )
 

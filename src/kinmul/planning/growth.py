@@ -30,6 +30,8 @@ def adopting(fresh: Plan, job: str, old: Plan, same: tuple[int, int], capacity: 
         return None
     if old.has_missing and old.reducer != fresh.reducer:  # an earlier version did not list samples' calls
         return None
+    if fresh.rounding and _meaning(old) != _meaning(fresh):  # as when the first missing calls have come
+        return None
     whole = costs.predict(fresh, capacity)
     earlier = Earlier(
         job=job,
@@ -43,6 +45,12 @@ def adopting(fresh: Plan, job: str, old: Plan, same: tuple[int, int], capacity: 
     plan = replace(fresh, block_shape=old.tile_shape, earlier=earlier)
     fits = costs.tile_count(plan) <= most_tiles(plan) and has_room(plan, capacity.least_memory_bytes)
     return plan if fits and plan.old_tiles and forecast(plan, capacity).effort < whole.effort else None
+
+
+def _meaning(plan: Plan) -> object:
+    """All that decides the bits and the layers of a relationship matrix's tiles, beside its reducer."""
+    codings = plan.reducer.codings(has_missing=plan.has_missing)
+    return codings, plan.rounding and replace(plan.rounding, counts="", screen=None)
 
 
 def for_new_pairs(fresh: Plan, capacity: Capacity) -> tuple[Plan, Forecast]:

@@ -100,6 +100,8 @@ def _grid_cuts(draft: Plan, capacity: Capacity, budget: MemoryBudget) -> Iterato
     allowed = ALLOWED_TERMS_TILE if draft.rounding else (TABLE_ROWS if is_wide else 256) ** 2
     ceiling = LARGEST_RAW_TILE if draft.reducer.minimum is None else LARGEST_SPARSE_TILE
     most, largest = max(min(ceiling, quick), min(LARGEST_RAW_TILE, max(allowed, few))), 0
+    if draft.reducer.matrices > 1:
+        most = min(most, LARGEST_RAW_TILE // draft.reducer.matrices)
     for shape in sorted(shapes, key=lambda shape: (-math.prod(shape), shape)):
         plan = replace(draft, block_shape=shape, stripe_bands=(draft.p, draft.q))
         if math.prod(shape) < largest / 100:

@@ -84,6 +84,7 @@ def tile_task_bytes(plan: Plan, *, only_checks: bool = False) -> int:
     made = entries * (
         plan.entry_type.itemsize * plan.most_products + (4 if plan.reducer.stores_product else 32)
     )
+    made += _groups_bytes(plan)
     if plan.splits_markers:
         made += _rows_bytes(plan, sum(plan.tile_shape) if plan.screened else max(plan.tile_shape))
     elif plan.screened:  # a maker's recount holds the tile's rows, and a checker's a few chunks of them
@@ -108,7 +109,9 @@ def product_bytes(plan: Plan, *, on_grid: bool = False) -> int:
     rows = own_rows + 4 * chunk_rows(plan.markers)
     reduced = 32 * (plan.systematic and not plan.reducer.stores_product)
     reduced += plan.entry_type.itemsize * plan.systematic * (plan.most_products - len(plan.products))
-    inputs = _rows_bytes(plan, own_rows) + terms_bytes(plan) + relating_bytes(plan)
+    inputs = _rows_bytes(plan, own_rows) + terms_bytes(plan) + relating_bytes(plan) + _groups_bytes(plan)
+    if plan.products[0].group is not None:  # a group's markers are copied side by side
+        inputs += own_rows * row_bytes(plan.held_markers)
     if plan.rounding and plan.screened:  # the kernel copies so many markers, in the order of their weights
         inputs += own_rows * row_bytes(min(plan.markers, 1 << 16) + 75_000)  # with 512 more for each weight
     if plan.sampling:
@@ -137,7 +140,8 @@ def largest_batch(plan: Plan, worker: WorkerView) -> int:
 
 def tiles_that_fit(plan: Plan, segment_bytes: int) -> int:
     """In a segment of this size, even if a sparse answer keeps every entry."""
-    return max(1, segment_bytes // (math.prod(plan.tile_shape) * (2 if plan.reducer.stores_product else 8)))
+    entries = math.prod(plan.tile_shape) * plan.reducer.matrices
+    return max(1, segment_bytes // (entries * (2 if plan.reducer.stores_product else 8)))
 
 
 def terms_bytes(plan: Plan) -> int:
@@ -148,7 +152,13 @@ def terms_bytes(plan: Plan) -> int:
     """
     if not plan.rounding:
         return 0
-    return (200 + 36 * len(plan.rounding.bounds) + 170 * plan.screened) * plan.held_markers
+    limbs = 2 * plan.passes if plan.products[0].group is not None else len(plan.rounding.bounds)
+    return (200 + 36 * limbs + 170 * plan.screened) * plan.held_markers
+
+
+def _groups_bytes(plan: Plan) -> int:
+    """What a tile's further matrices take, with their sums, as they are reduced, packed and compared."""
+    return (plan.reducer.matrices - 1) * (32 + 16 * plan.passes) * math.prod(plan.tile_shape)
 
 
 def _rows_bytes(plan: Plan, rows: int) -> int:

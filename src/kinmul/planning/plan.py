@@ -90,7 +90,8 @@ class Product(msgspec.Struct, frozen=True, omit_defaults=True):
     right: GenotypeCoding
     low: int
     high: int
-    limb: int | None = None
+    limb: int | None = None  # those of a matrix's weights follow those of its terms
+    group: int | None = None  # it is only over those markers of this group that count
 
     def primes_from(self, primes: tuple[int, ...]) -> tuple[int, ...]:
         """As many of these primes as it takes to tell all possible entries apart."""
@@ -109,6 +110,7 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
     rounding: Rounding | None = None  # if the reducer has terms
     centred_by: str | None = None  # if it centres instead: the digest of the markers' counts
     counts_checksum: int | None = None  # in either case: what the workers' checksums of those add up to
+    counts_of_b: str | None = None  # between two cohorts: the digest of the second's counts
     rescaled: Rescaled | None = None  # in VanRaden's matrix, if any samples' entries are
     sampling: Sampling | None = None  # if a part of the markers is to rule out most pairs
     scheme: Scheme = "polynomial"
@@ -167,6 +169,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     # PC-Relate's model of ancestry. It is the job's second cohort in the ledger, and `b` is then `a`.
     model: CohortFacts | msgspec.UnsetType = msgspec.UNSET
     sampling: Sampling | msgspec.UnsetType = msgspec.UNSET  # as in `Request`
+    counts_of_b: str | msgspec.UnsetType = msgspec.UNSET  # as in `Request`
 
     def __post_init__(self) -> None:
         if self.scheme == "uncoded" and self.stripe_bands != (1, 1):  # as commit 3f03ce4 planned it
@@ -194,7 +197,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, dict=True):
             return 20
         if isinstance(self.reducer, GrmReducer | Pca) and self.reducer.haploid:
             return 20
-        if isinstance(self.reducer, GrmReducer) and self.reducer.reviews_missing:
+        matrix = self.reducer if isinstance(self.reducer, GrmReducer) else None
+        if matrix and (matrix.reviews_missing or matrix.between or matrix.at_mean or matrix.lists):
             return 20
         if isinstance(self.reducer, Analysis):
             return self.reducer.protocol
@@ -296,6 +300,15 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, dict=True):
         return self.a.missing + self.b.missing > 0
 
     @property
+    def has_marker_lists(self) -> bool:
+        return isinstance(self.reducer, GrmReducer) and bool(self.reducer.lists)
+
+    @property
+    def passes(self) -> int:
+        """How many of its products each marker is in."""
+        return len(self.products) // self.reducer.matrices
+
+    @property
     def panel_side(self) -> int | None:
         """0 if this is a lookup in A, 1 if it is one in B, and else None."""
         few, many = sorted((self.a.samples, self.b.samples))
@@ -304,9 +317,9 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     @cached_property
     def most_products(self) -> int:
         """That a tile may hold."""
-        if self.rounding and self.rounding.screen:
-            return 1 + len(self.rounding.bounds) + self.has_missing
         full = len(self.reducer.codings(has_missing=self.has_missing))
+        if self.rounding and self.rounding.screen:
+            return 1 + len(self.rounding.bounds) + full
         return 1 + full if self.sampling else max(len(self.products), full)
 
     @property

@@ -10,6 +10,7 @@ import numpy as np
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from kinmul.analyses.grm import GrmReducer
 from kinmul.analyses.sampling import WEIGHTS
 from kinmul.arithmetic.coding import field, grid
 from kinmul.arithmetic.coding.code import Basis, root_order
@@ -195,7 +196,14 @@ def products_of(request: Request) -> tuple[Product, ...]:
     if request.reducer.screens(request.a.markers, missing_share):
         codings = codings[:1]
     bounds = request.rounding.bounds if request.rounding else ()
+    if request.rounding and request.rounding.of_weights:
+        bounds += request.rounding.of_weights.bounds
     products = [Product(CALLED, CALLED, -bound, bound, limb) for limb, bound in enumerate(bounds)]
+    if isinstance(request.reducer, GrmReducer) and request.reducer.is_grouped:
+        products += [Product(*each, 0, request.a.markers) for each in codings]
+        return tuple(
+            replace(each, group=group) for group in range(request.reducer.matrices) for each in products
+        )
     if codings and (rounding := request.rounding) and rounding.leaves_out_some(request.a.markers):
         return (*products, Product(CALLED, CALLED, 0, request.a.markers, len(bounds)))  # the pairs' markers
     for left, right in codings:
@@ -276,6 +284,7 @@ def _codes(request: Request, pool: int) -> Iterator[Plan]:
         rounding=request.rounding,
         centred_by=request.centred_by,
         counts_checksum=request.counts_checksum,
+        counts_of_b=request.counts_of_b or UNSET,
         rescaled=request.rescaled or UNSET,
         sampling=request.sampling or UNSET,
         scheme=request.scheme,

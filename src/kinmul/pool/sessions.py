@@ -14,7 +14,7 @@ import random
 import secrets
 import time
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from typing import Protocol
 
@@ -22,7 +22,7 @@ import msgspec
 
 from kinmul.engine.client import Engine
 from kinmul.errors import Unavailable
-from kinmul.net.calls import HANDSHAKE_S
+from kinmul.net.calls import HANDSHAKE_S, LARGEST_MESSAGE
 from kinmul.planning.census import Census
 from kinmul.planning.pool import WorkerView
 from kinmul.planning.topology import Topology
@@ -325,7 +325,7 @@ class Pool:
         name = session.member.name
         session.planned.intersection_update(tenants)
         asked = (each.assignment_for(name, with_plan=each not in session.planned) for each in tenants)
-        jobs, releases = tuple(filter(None, asked)), tuple(session.releases)
+        jobs, releases = tuple(_within_one_message(filter(None, asked))), tuple(session.releases)
         session.releases.clear()
         pool = self._membership.changes_since(session.pool_version)
         absent = self._list_shunned(now) if jobs else ()
@@ -457,3 +457,14 @@ class Pool:
             call.cancel()
         for tenant in list(session.tenants.values()):
             tenant.worker_changed(session.member.name, up=False, for_good=True)
+
+
+def _within_one_message(jobs: Iterable[JobAssignment]) -> Iterator[JobAssignment]:
+    """Holds back the plans whose marker lists find no room. The worker then asks for those again."""
+    room = LARGEST_MESSAGE // 2
+    for job in jobs:
+        if len(job.marker_lists) > room:
+            yield msgspec.structs.replace(job, plan=b"", marker_lists=b"")
+        else:
+            room -= len(job.marker_lists)
+            yield job

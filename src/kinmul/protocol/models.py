@@ -144,6 +144,7 @@ NumberList = Annotated[
         description="Base64 of a zstd frame of the differences between neighbours, as little-endian int32."
     ),
 ]
+FloatList = Annotated[str, Field(description="Base64 of little-endian float64.")]
 Texts = Annotated[list[str], Field(fail_fast=True)]
 
 
@@ -443,6 +444,25 @@ class Summary(ResponseBody):
     notes: dict[str, object] | None  # the fields of a .kin0.json or .grm.json file, but for the provenance
 
 
+class MarkerFile(RequestBody):
+    """For the provenance: the file that a list was read from."""
+
+    name: Name
+    digest: Digest  # BLAKE3 of its bytes
+
+
+class MarkerLists(RequestBody):
+    """For a relationship matrix. Each list has a value for every marker of the cohort, in their order."""
+
+    frequencies: FloatList | None = None  # of the counted allele
+    weights: FloatList | None = None
+    groups: NumberList | None = None  # each marker's place among `names`
+    names: list[str] = Field(default=[], max_length=1000, description="Of the matrices, one for each group.")
+    leave_out: bool = Field(default=False, description="A group's matrix is over all the other markers.")
+    by_chromosome: bool = Field(default=False, description="The groups are the chromosomes.")
+    files: dict[Literal["frequencies", "weights", "groups"], MarkerFile] = {}
+
+
 class Submission(RequestBody):
     a: Name  # a cohort's ID or name
     b: Name | None = None  # None is A with itself
@@ -471,7 +491,8 @@ class Submission(RequestBody):
         exclude_if=lambda screen: screen == "auto",  # which an earlier service would refuse
         description="For kinship and above: whether a random part of the markers rules out most pairs.",
     )
-    missing: Literal["refuse", "pairwise"] = "refuse"
+    missing: Literal["refuse", "pairwise", "mean"] = "refuse"  # "mean" is only for a relationship matrix
+    marker_lists: MarkerLists | None = Field(default=None, exclude_if=lambda lists: lists is None)
     # Kinship: accept cohorts with markers on X, Y or MT, and count those. The gain was not measured. It is
     # off since they bias kinship. Turn it on if those codes are autosomes in your species. See
     # journal/the-genotypes-that-were-meant.md.

@@ -174,6 +174,7 @@ class JobAssignment(Message, frozen=True):
     plan: bytes = b""  # as JSON, until the worker has it. Reply tags have the digest of these very bytes
     peers: dict[int, Address] = {}  # of the slots that the tasks name
     key: bytes = b""  # with which this worker vouches for the tiles that it makes
+    marker_lists: bytes = b""  # they come with the plan; see `analyses/marker_lists.py`
 
 
 class Assignment(Message, frozen=True):

@@ -306,7 +306,9 @@ class Worker:
         if job is None:
             if not assignment.plan:
                 return False
-            context = JobContext(assignment.job, assignment.epoch, assignment.plan, self._equipment)
+            context = JobContext(
+                assignment.job, assignment.epoch, assignment.plan, self._equipment, assignment.marker_lists
+            )
             job = JobTasks(context, coordinator, lambda: self._callers[coordinator].news.set())
             self._jobs[assignment.job] = job
             self._warn_outranked(coordinator, assignment)

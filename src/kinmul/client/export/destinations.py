@@ -56,7 +56,8 @@ def _is_npy_table(path: Path) -> bool:
         if path.is_file() and path.stat().st_size:
             inputs = json.loads(sidecar(path).read_text())["provenance"]["inputs"]
             array = np.lib.format.open_memmap(path, mode="r")
-            return array.dtype == "<i4" and sorted(array.shape) == sorted(side["samples"] for side in inputs)
+            fits = sorted(array.shape) == sorted(side["samples"] for side in inputs)
+            return fits and array.dtype in ("<i4", "<f8")  # a table, or a matrix between two cohorts
         return path.is_file()
     return False
 

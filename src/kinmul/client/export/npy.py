@@ -275,6 +275,14 @@ class _MappedBands:
             )
 
 
+def mapped(path: Path, shape: tuple[int, int], dtype: np.dtype[Any]) -> NDArray[Any]:
+    """A new .npy file of any type, whose room on the disk is set aside."""
+    array: NDArray[Any] = np.lib.format.open_memmap(path, "w+", dtype, shape)
+    with path.open("r+b") as file:
+        _allocate(file.fileno(), range(path.stat().st_size))
+    return array
+
+
 def _advise(memory: NDArray[np.uint8], advice: int) -> bool:
     """Returns whether the kernel took the advice. `mmap.madvise` would stop all other threads meanwhile."""
     if sys.platform != "linux":

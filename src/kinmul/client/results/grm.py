@@ -3,12 +3,12 @@
 import json
 import os
 import re
-import threading
 import warnings
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
+from functools import partial
 from itertools import chain, cycle, islice
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, Self, TypeVar, cast
@@ -21,14 +21,13 @@ from kinmul.analyses.review import ChanceEntries
 from kinmul.client import facts, undefined_notes
 from kinmul.client.export import pcs, saige, sorting
 from kinmul.client.export.destinations import check_file, open_text, together
-from kinmul.client.export.grm_notes import method_in
+from kinmul.client.export.grm_notes import method_in, options_in
 from kinmul.client.export.lines import Column, of_records
 from kinmul.client.tiles import records
 from kinmul.client.tiles.stored import StoredResult
 from kinmul.client.tiles.tiled import TiledMatrix
-from kinmul.client.transport.service import ServiceConnection
 from kinmul.client.transport.transfer import Progress
-from kinmul.data.labels import refuse_control_characters
+from kinmul.data.labels import SourceLabels, refuse_control_characters
 from kinmul.errors import Refused
 from kinmul.protocol import models
 
@@ -40,11 +39,16 @@ Format = Literal["gcta", "gemma", "saige"]
 
 INDEFINITE = (
     "Calls are missing, so this matrix may not be positive semi-definite, which programs for mixed models "
-    "such as rrBLUP require. If yours does, impute the calls first, or keep the markers that all samples "
-    "have with --geno 0."
+    "such as rrBLUP require. If yours does, use --missing mean, or impute the calls first, or keep the "
+    "markers that all samples have with --geno 0."
+)
+AT_MEAN = (
+    "A missing call counts as twice its marker's frequency, so a sample's entries shrink with its share of "
+    "missing calls."
 )
 
 _BLOCK_ENTRIES = 1 << 23  # that are gathered before they are written, so that each write is long
+_MOST_BLOCKS = 8  # of that size, for all of a job's matrices together
 # GCTA reads two words for each sample, and SAIGE guesses the separator. GEMMA reads no IDs.
 _MISREAD = {"gcta": re.compile(r"^$| "), "saige": re.compile(r'^$|^"|[ ,;|]')}
 _BUFFER_BYTES = 2 << 20
@@ -52,12 +56,55 @@ _OWN_ENDINGS = {".bin", ".mtx", ".sp", ".txt", ".txt.gz"}  # of the files that h
 _MAIN_ENDINGS = (*sorted(_OWN_ENDINGS), "", ".gz", ".zst")  # GCTA's and plink2's text goes by the .grm.id too
 
 
-class _Matrix(StoredResult):
-    """What whole and sparse relationship matrices have in common."""
+class _Described(StoredResult):
+    """What all relationship matrices have in common."""
+
+    _place = 0  # among the matrices of its job
+    _undefined: NDArray[np.int64] | None = (
+        None  # each sample's number of undefined entries, once all are seen
+    )
 
     def _repr_html_(self) -> str:
-        note = {"note": INDEFINITE} if _has_missing(self) else {}
+        note = {"note": INDEFINITE} if _may_be_indefinite(self) else {}
         return facts.html(facts.of_result(self.outline, self.shape) | note)
+
+    @property
+    def _named(self) -> SourceLabels:
+        """The samples that a warning may name."""
+        return self.ids[0]
+
+    def _warn_of_nan(self, entries: NDArray[np.float64]) -> NDArray[np.float64]:
+        """Gives the warnings for a part of the matrix, without reading the rest."""
+        if not _has_missing(self):
+            return entries
+        found, count = self._warnings_of_inputs(), np.count_nonzero(np.isnan(entries))
+        if count:
+            found.append(
+                f"Some of the entries that you read are NaN ({count:,}), since their two samples share no "
+                "called marker. The matrix's `.warnings()` names the samples."
+            )
+        for text in found:
+            warnings.warn(text, stacklevel=4)
+        return entries
+
+    def _warnings_of_inputs(self) -> list[str]:
+        found = super()._warnings_of_inputs()
+        rescaled = cast(dict[str, Any], self.provenance["plan"]).get("rescaled")
+        if rescaled:
+            factors = " to ".join(dict.fromkeys(f"{factor:.2f}" for factor in rescaled["factors"]))
+            found.append(
+                f"Samples whose entries are on another scale ({rescaled['samples']:,}): "
+                f"{undefined_notes.named(rescaled['rows'], self._named)}. VanRaden's formula divides by the "
+                "mean variance of all markers, and these samples were typed at markers with another "
+                f"variance, as on a smaller chip. So their entries are off by a factor of {factors}. Use "
+                "--method gcta, which scales each marker by itself, or keep the markers that all chips have "
+                "with --geno 0.05, or impute the missing calls."
+            )
+        return found
+
+
+class _Matrix(_Described):
+    """What the matrices of one cohort have in common."""
 
     @property
     def samples(self) -> list[str] | None:
@@ -69,21 +116,6 @@ class _Matrix(StoredResult):
         """The family IDs, if the cohort's files had any."""
         return self.labelled.row_families
 
-    def _warnings_of_inputs(self) -> list[str]:
-        found = super()._warnings_of_inputs()
-        rescaled = cast(dict[str, Any], self.provenance["plan"]).get("rescaled")
-        if rescaled:
-            factors = " to ".join(dict.fromkeys(f"{factor:.2f}" for factor in rescaled["factors"]))
-            found.append(
-                f"Samples whose entries are on another scale ({rescaled['samples']:,}): "
-                f"{undefined_notes.named(rescaled['rows'], self.ids[0])}. VanRaden's formula divides by the "
-                "mean variance of all markers, and these samples were typed at markers with another "
-                f"variance, as on a smaller chip. So their entries are off by a factor of {factors}. Use "
-                "--method gcta, which scales each marker by itself, or keep the markers that all chips have "
-                "with --geno 0.05, or impute the missing calls."
-            )
-        return found
-
 
 class RelationshipMatrix(_Matrix, TiledMatrix[np.float64]):
     """A whole relationship matrix.
@@ -92,7 +124,9 @@ class RelationshipMatrix(_Matrix, TiledMatrix[np.float64]):
     """
 
     dtype = np.dtype(np.float64)
-    _undefined: NDArray[np.int64] | None = None  # each sample's number of NaN, once all have been seen
+
+    def __reduce__(self) -> Any:
+        return *super().__reduce__(), {"_place": self._place}
 
     def __repr__(self) -> str:
         note = ", with missing calls, so perhaps not positive semi-definite" * _has_missing(self)
@@ -120,20 +154,12 @@ class RelationshipMatrix(_Matrix, TiledMatrix[np.float64]):
         """
         import pandas
 
-        labels: list[str] | pandas.MultiIndex | None = self.samples
-        has_namesakes = self.families and self.samples and len(set(self.samples)) < len(self)
-        if families or has_namesakes:
-            ids = self.identities(columns=[])[0]
-            levels = [ids.get("FID1") or ["0"] * len(self), ids["IID1"]]
-            labels = pandas.MultiIndex.from_arrays(levels, names=["FID", "IID"])
+        labels = frame_labels(self, 0, families=families)
         return pandas.DataFrame(self.to_numpy(), index=labels, columns=labels)
 
     def undefined_entries(self) -> NDArray[np.int64]:
         """For each sample, how many entries of its row are NaN. It may download the matrix."""
-        if not _has_missing(self):
-            return np.zeros(len(self), np.int64)
-        if self._undefined is None:
-            deque(self._each_by_column(lambda *_: None, None), maxlen=0)
+        count_undefined([self])
         return cast(NDArray[np.int64], self._undefined)
 
     def each_block(
@@ -167,18 +193,12 @@ class RelationshipMatrix(_Matrix, TiledMatrix[np.float64]):
         """
         if sparse is not None and not np.isfinite(sparse := float(sparse)):
             raise Refused("bad-input", f"sparse must be a finite number, and not {sparse}")
-        with _drafts(
-            self, files(Path(prefix), sparse=sparse is not None, format=format), format, sparse
-        ) as drafts:
-            if format == "gemma":
-                self._write_square(drafts[0], progress)
-            elif sparse is None:
-                self._write_triangles(drafts, progress)
-            else:
-                chance = _write_sparse(self, drafts, format, sparse, self._reaching(sparse, progress))
         if sparse is None:
+            save_whole([self], [Path(prefix)], format, progress)
             self._warn()
             return
+        with _drafts(self, files(Path(prefix), sparse=True, format=format), format, sparse) as drafts:
+            chance = _write_sparse(self, drafts, format, sparse, self._reaching(sparse, progress))
         left_out = undefined_notes.describe(self.undefined_entries(), self.ids[0], sparse=True)
         for text in filter(None, [*self._warnings_of_inputs(), *left_out, chance.describe(self.ids[0])]):
             warnings.warn(text, stacklevel=2)
@@ -196,104 +216,131 @@ class RelationshipMatrix(_Matrix, TiledMatrix[np.float64]):
     def _points(self, rows: NDArray[np.intp], columns: NDArray[np.intp]) -> NDArray[np.float64]:
         return self._warn_of_nan(super()._points(rows, columns))
 
-    def _warn_of_nan(self, entries: NDArray[np.float64]) -> NDArray[np.float64]:
-        """Gives the warnings for a part of the matrix, without reading the rest."""
-        if not _has_missing(self):
-            return entries
-        found, count = self._warnings_of_inputs(), np.count_nonzero(np.isnan(entries))
-        if count:
-            found.append(
-                f"Some of the entries that you read are NaN ({count:,}), since their two samples share no "
-                "called marker. The matrix's `.warnings()` names the samples."
-            )
-        for text in found:
-            warnings.warn(text, stacklevel=4)
-        return entries
-
-    def _each_by_column(
-        self, use: Callable[[int, range, range, NDArray[np.float64]], R], progress: Progress | None
-    ) -> Iterator[R]:
-        """Yields what `use` makes of each tile's number, samples and layers. It counts the NaN on its way."""
-        side, counts, has_missing = self.tile_shape[0], np.zeros(len(self), np.int64), _has_missing(self)
-
-        def read(number: int, data: bytes) -> tuple[R, NDArray[np.void]]:
-            bands, layers = divmod(number, self.outline.grid[1]), self._layers(data)
-            rows, columns = (range(band * side, min((band + 1) * side, len(self))) for band in bands)
-            values = layers[0, : len(rows) * has_missing, : len(columns)]
-            return use(number, rows, columns, layers), undefined.in_tile(np.isnan(values), rows, columns)
-
-        numbers = _by_column(self.outline)
-        for done, (result, found) in enumerate(self.each_tile(numbers, read, progress), 1):
-            counts[found["sample"]] += found["entries"]
-            if done == len(numbers):  # a caller that knows their number never asks beyond the last tile
-                self._undefined = counts
-            yield result
-
     def _expand(self, data: bytes) -> NDArray[np.float64]:
-        return np.asarray(self._layers(data)[0])
-
-    def _layers(self, data: bytes) -> NDArray[np.float64]:
-        """A tile's entries, and then their numbers of markers unless no call is missing."""
-        return np.frombuffer(storage.expand(data), "<f8").reshape(-1, *self.tile_shape)
-
-    def _write_triangles(self, paths: Sequence[Path], progress: Progress | None) -> None:
-        """One column of stored tiles, transposed and side by side, gives whole rows of the lower triangle."""
-        side = self.tile_shape[0]
-        tiles = self._each_by_column(lambda _, __, ___, layers: layers.mT.astype("<f4", "C"), progress)
-        step = max(1, _BLOCK_ENTRIES // side**2)
-        every_marker = np.full((1, side), _markers(self), "<f4")
-        with _Triangle(paths[0]) as entries, _Triangle(paths[1]) as markers:
-            for band in range(self.outline.grid[1]):
-                rows = range(band * side, min((band + 1) * side, len(self)))
-                for first in range(0, band + 1, step):
-                    values, *shared = zip(*islice(tiles, min(step, band + 1 - first)), strict=True)
-                    entries.write(values, rows, first * side)
-                    markers.write(shared[0] if shared else [every_marker] * len(values), rows, first * side)
-
-    def _write_square(self, path: Path, progress: Progress | None) -> None:
-        """A band of tiles may not fit in memory, so each row of each tile is a record to be sorted."""
-        side, (down, across) = self.tile_shape[0], self.outline.grid
-        piece = np.dtype([("row", "<i4"), ("column", "<i4"), ("values", "<f8", side)])
-        counts, counting = np.zeros(len(self), np.int64), threading.Lock()
-
-        def pieces_of(bands: tuple[int, int], entries: NDArray[np.float64]) -> NDArray[np.void]:
-            pieces = np.empty(len(entries), piece)
-            pieces["row"], pieces["column"] = np.arange(len(entries)), bands[1]
-            pieces["values"][:, : entries.shape[1]] = entries
-            if _has_missing(self):
-                found = np.isnan(entries).sum(axis=1)
-                with counting:
-                    counts[bands[0] * side :][: len(found)] += found
-            return pieces
-
-        def rows() -> Iterator[NDArray[np.float64]]:
-            for band in range(down):
-                tiles = self._visit([(band, column) for column in range(across)], pieces_of)
-                for pieces in sorting.ordered(tiles, path.parent):
-                    yield pieces["values"].reshape(-1, across, side)
-                if progress:
-                    progress((band + 1) * across, down * across)
-
-        def fields(some: NDArray[np.float64]) -> list[Column]:
-            return [Column(some[:, band, : len(self) - band * side], digits=10) for band in range(across)]
-
-        with open_text(path) as file:
-            file.buffer.writelines(part for _, part in of_records(rows(), fields))
-        self._undefined = counts
+        return np.array(_layers([self], data)[0, 0])  # a copy, so that the job's other matrices are not kept
 
     def _reaching(self, cutoff: float, progress: Progress | None) -> Iterator[NDArray[np.void]]:
-        def select(_: int, rows: range, columns: range, layers: NDArray[np.float64]) -> NDArray[np.void]:
-            values, *shared = layers[:, : len(rows), : len(columns)]
+        def select(rows: range, columns: range, layers: NDArray[np.float64]) -> NDArray[np.void]:
+            values, *shared = layers[0, :, : len(rows), : len(columns)]
             return grm.select(values, shared[0] if shared else _markers(self), rows, columns, cutoff)
 
-        return self._each_by_column(select, progress)
+        return _each_by_column([self], select, progress)
+
+
+# These take some neighbouring matrices of one job. Each of its tiles holds them all, and is read only once.
+Matrices = Sequence[RelationshipMatrix]
+
+
+def save_whole(
+    matrices: Matrices, prefixes: Sequence[Path], format: Format, progress: Progress | None
+) -> None:
+    with ExitStack() as stack:
+        drafts = [
+            stack.enter_context(_drafts(matrix, files(prefix, sparse=False, format=format), format, None))
+            for matrix, prefix in zip(matrices, prefixes, strict=True)
+        ]
+        (_write_squares if format == "gemma" else _write_triangles)(matrices, drafts, progress)
+
+
+def count_undefined(matrices: Matrices) -> None:
+    if not _has_missing(matrices[0]):
+        for matrix in matrices:
+            matrix._undefined = np.zeros(len(matrix), np.int64)
+    elif any(matrix._undefined is None for matrix in matrices):
+        deque(_each_by_column(matrices, lambda *_: None, None), maxlen=0)
+
+
+def _layers(matrices: Matrices, data: bytes) -> NDArray[np.float64]:
+    """For each matrix, a tile's entries, and then their numbers of markers if those differ."""
+    first = matrices[0]
+    layers = np.frombuffer(storage.expand(data), "<f8").reshape(
+        -1, 1 + _has_missing(first), *first.tile_shape
+    )
+    return layers[first._place : first._place + len(matrices)]
+
+
+def _each_by_column(
+    matrices: Matrices, use: Callable[[range, range, NDArray[np.float64]], R], progress: Progress | None
+) -> Iterator[R]:
+    """Yields what `use` makes of each tile's samples and layers. It counts the NaN on its way."""
+    first, has_missing = matrices[0], _has_missing(matrices[0])
+    side, counts = first.tile_shape[0], np.zeros((len(matrices), len(first)), np.int64)
+
+    def read(number: int, data: bytes) -> tuple[R, list[NDArray[np.void]]]:
+        bands, layers = divmod(number, first.outline.grid[1]), _layers(matrices, data)
+        rows, columns = (range(band * side, min((band + 1) * side, len(first))) for band in bands)
+        are_nan = np.isnan(layers[:, 0, : len(rows) * has_missing, : len(columns)])
+        return use(rows, columns, layers), [undefined.in_tile(each, rows, columns) for each in are_nan]
+
+    numbers = _by_column(first.outline)
+    for done, (result, of_each) in enumerate(first.each_tile(numbers, read, progress), 1):
+        for matrix, own, found in zip(matrices, counts, of_each, strict=True):
+            own[found["sample"]] += found["entries"]
+            if done == len(numbers):  # a caller that knows their number never asks beyond the last tile
+                matrix._undefined = own
+        yield result
+
+
+def _write_triangles(matrices: Matrices, paths: Sequence[Sequence[Path]], progress: Progress | None) -> None:
+    """One column of stored tiles, transposed and side by side, gives whole rows of the lower triangle."""
+    side, samples = matrices[0].tile_shape[0], len(matrices[0])
+    tiles = _each_by_column(matrices, lambda _, __, layers: layers.mT.astype("<f4", "C"), progress)
+    step = max(1, _BLOCK_ENTRIES * min(len(matrices), _MOST_BLOCKS) // (len(matrices) * side**2))
+    every_marker = [np.full((1, side), _markers(matrix), "<f4") for matrix in matrices]
+    with ExitStack() as stack:
+        triangles = [[stack.enter_context(_Triangle(path)) for path in own[:2]] for own in paths]
+        for band in range(matrices[0].outline.grid[1]):
+            rows = range(band * side, min((band + 1) * side, samples))
+            for first in range(0, band + 1, step):
+                some = list(islice(tiles, min(step, band + 1 - first)))
+                for place, (entries, markers) in enumerate(triangles):
+                    values, *shared = zip(*(tile[place] for tile in some), strict=True)
+                    entries.write(values, rows, first * side)
+                    markers.write(
+                        shared[0] if shared else [every_marker[place]] * len(some), rows, first * side
+                    )
+
+
+def _write_squares(matrices: Matrices, paths: Sequence[Sequence[Path]], progress: Progress | None) -> None:
+    """A band of tiles may not fit in memory, so each row of each tile is a record to be sorted."""
+    first = matrices[0]
+    side, samples, across = first.tile_shape[0], len(first), first.outline.grid[1]
+    piece = np.dtype([("row", "<i4"), ("column", "<i4"), ("values", "<f8", (len(matrices), side))])
+    counts = np.zeros((len(matrices), samples), np.int64)
+
+    def pieces_of(band: int, number: int, data: bytes) -> NDArray[np.void]:
+        (top, left), entries = divmod(number, across), _layers(matrices, data)[:, 0]
+        pieces = np.empty(min(side, samples - band * side), piece)
+        pieces["row"], pieces["column"] = np.arange(len(pieces)), left if top == band else top
+        pieces["values"] = (entries if top == band else entries.mT).swapaxes(0, 1)[: len(pieces)]
+        return pieces
+
+    def fields(some: NDArray[np.float64]) -> list[Column]:
+        return [Column(some[:, band, : samples - band * side], digits=10) for band in range(across)]
+
+    with ExitStack() as stack:
+        texts, done = [stack.enter_context(open_text(own[0])) for own in paths], 0
+        for band in range(across):
+            numbers = [first.locate((band, column))[0] for column in range(across)]
+            for pieces in sorting.ordered(
+                first.each_tile(numbers, partial(pieces_of, band)), paths[0][0].parent
+            ):
+                rows = pieces["values"].reshape(-1, across, len(matrices), side)
+                for place, file in enumerate(texts):
+                    file.buffer.writelines(part for _, part in of_records([rows[:, :, place]], fields))
+                    are_nan = np.isnan(rows[:, :, place]).reshape(len(rows), -1)[:, :samples]
+                    counts[place, done : done + len(rows)] = are_nan.sum(axis=1)
+                done += len(rows)
+            if progress:
+                progress((band + 1) * across, across**2)
+    for matrix, own in zip(matrices, counts, strict=True):
+        matrix._undefined = own
 
 
 class SparseRelationshipMatrix(_Matrix):
     """The diagonal of a relationship matrix and its entries that reach a cutoff. No others were stored."""
 
     _entry_warnings: list[str] | None = None  # once all entries have been seen
-    _undefined: NDArray[np.int64] | None = None  # likewise, each sample's number of undefined entries
 
     def __repr__(self) -> str:
         return f"<kinmul.SparseRelationshipMatrix of job {self.outline.job}: {self.shape[0]:,} samples>"
@@ -396,10 +443,24 @@ class SparseRelationshipMatrix(_Matrix):
         self._undefined = counts
 
 
-def open_matrix(
-    service: ServiceConnection, manifest: models.Manifest
-) -> RelationshipMatrix | SparseRelationshipMatrix:
-    return (RelationshipMatrix if manifest.minimum is None else SparseRelationshipMatrix)(service, manifest)
+def frame_labels(
+    result: StoredResult, side: int, *, families: bool = False
+) -> "list[str] | pandas.MultiIndex | None":
+    """The IIDs of the rows, or of the columns. With `families`, or if one repeats, pairs of FID and IID."""
+    import pandas
+
+    samples = (result.row_samples, result.column_samples)[side]
+    if not (families or (result.ids[side].families and samples and len(set(samples)) < len(samples))):
+        return samples
+    *fids, iids = result.identities(*([None, []], [[], None])[side])[side].values()
+    return pandas.MultiIndex.from_arrays([*(fids or [["0"] * len(iids)]), iids], names=["FID", "IID"])
+
+
+def prefix_of(prefix: Path, name: str) -> Path:
+    """That of the matrix with this name. A .gz stays at the end."""
+    files(prefix, sparse=False, format="gemma")  # which refuses a folder
+    stem = prefix.name.removesuffix(".gz")
+    return prefix.with_name(f"{stem}.{name}{prefix.name.removeprefix(stem)}")
 
 
 def files(prefix: Path, *, sparse: bool, format: Format = "gcta", method: str = "gcta") -> list[Path]:
@@ -424,39 +485,75 @@ def files(prefix: Path, *, sparse: bool, format: Format = "gcta", method: str = 
     return paths
 
 
+def reducer_of(result: StoredResult) -> dict[str, Any]:
+    return cast(dict[str, Any], result.provenance["plan"]["reducer"])
+
+
 def method_of(result: StoredResult) -> str:
-    return cast(dict[str, str], result.provenance["plan"]["reducer"])["method"]
+    return cast(str, reducer_of(result)["method"])
 
 
-def _markers(result: StoredResult) -> int:
+def lists_of(result: StoredResult) -> dict[str, Any]:
+    """As `marker_lists.Described` has them."""
+    return cast(dict[str, Any], reducer_of(result).get("lists", {}))
+
+
+def _markers(result: _Described) -> int:
     """How many markers count for a pair of samples that has no missing call."""
-    rounding = cast(dict[str, int], result.provenance.get("rounding") or {})
-    return rounding.get("markers") or result.outline.markers
+    rounding = cast(dict[str, Any], result.provenance.get("rounding") or {})
+    own = rounding["divisors"][result._place] if "divisors" in rounding else rounding
+    return int(own.get("markers") or result.outline.markers)
 
 
 def _has_missing(result: StoredResult) -> bool:
-    return bool(cast(dict[str, Any], result.provenance["plan"])["a"]["missing"])
+    """Whether calls are missing, and each pair was compared over its own markers."""
+    plan = cast(dict[str, Any], result.provenance["plan"])
+    return bool(plan["a"]["missing"] or plan["b"]["missing"]) and "at_mean" not in plan["reducer"]
 
 
-def statement(result: StoredResult) -> str:
+def _may_be_indefinite(result: StoredResult) -> bool:
+    return _has_missing(result) and "between" not in reducer_of(result)
+
+
+def statement(result: _Described) -> str:
     """Says which matrix this is, since they are easily mistaken for each other."""
-    return " ".join([_name_method(result), *[INDEFINITE] * _has_missing(result)])
+    lists, sentences = lists_of(result), [_name_method(result)]
+    if names := lists.get("names"):
+        unit = "chromosome" if lists.get("by_chromosome") else "group"
+        which = (
+            f"all markers but those of its {unit}" if lists.get("leave_out") else f"the markers of its {unit}"
+        )
+        sentences.insert(0, f"The matrix {names[result._place]} has {which}.")
+    if "weights" in lists:
+        sentences.append(f"The markers have the weights {_origin(lists['weights'])}.")
+    if "at_mean" in reducer_of(result):
+        sentences.append(AT_MEAN)
+    return " ".join([*sentences, *[INDEFINITE] * _may_be_indefinite(result)])
 
 
-def _name_method(result: StoredResult) -> str:
-    method, left_out = method_of(result), result.outline.markers - _markers(result)
-    over = (
-        f"over {_markers(result):,} markers, with the allele frequencies of its own "
-        f"{result.shape[0]:,} samples"
-    )
+def _origin(listed: dict[str, str | None]) -> str:
+    return f"of {listed['file']}" if listed["file"] else "that were given"
+
+
+def _name_method(result: _Described) -> str:
+    method, lists, (rows, columns) = method_of(result), lists_of(result), result.shape
+    whose = f"of its own {rows:,} samples"
+    if "frequencies" in lists:
+        whose = _origin(lists["frequencies"])
+    elif "between" in reducer_of(result):
+        whose = f"of all {rows + columns:,} samples of both cohorts"
+    over = f"over {_markers(result):,} markers, with the allele frequencies {whose}"
     if method == "pc-relate":
         count, _ = pcs.terms_of(result.provenance)
         return (
             f"This is twice the PC-Relate kinship over {_markers(result):,} markers, with {count} components."
         )
     if method == "gcta":
-        rest = f" Left out, since they do not have two alleles: {left_out:,} markers." if left_out else ""
-        return f"This is the standardised matrix that GCTA gives by default, {over}.{rest}"
+        left_out = result.outline.markers - cast(Any, result.provenance["rounding"])["markers"]
+        why = "they do not have two alleles" + " or have no weight" * ("weights" in lists)
+        why += " by those frequencies" * ("frequencies" in lists and "weights" not in lists)
+        rest = f" Left out{' of the job' * ('names' in lists)}, since {why}: {left_out:,} markers."
+        return f"This is the standardised matrix that GCTA gives by default, {over}.{rest * bool(left_out)}"
     if method == "plink2":
         return (
             f"This is the standardised matrix that plink2 gives by default, {over}. Markers with one allele "
@@ -469,14 +566,19 @@ def _name_method(result: StoredResult) -> str:
     )
 
 
-def _notes(result: StoredResult, cutoff: float | None) -> dict[str, object]:
-    return {"matrix": statement(result), "method": method_of(result), "cutoff": cutoff}
+def _notes(result: _Described, cutoff: float | None) -> dict[str, object]:
+    names = lists_of(result).get("names")
+    notes = {"matrix": statement(result), "method": method_of(result), "cutoff": cutoff}
+    return {**notes, **({"name": names[result._place]} if names else {})}
 
 
-def check_prefix(paths: Sequence[Path], digest: str, method: str, ids: str) -> dict[str, object]:
+def check_prefix(
+    paths: Sequence[Path], digest: str, method: str, ids: str, options: object = None
+) -> dict[str, object]:
     """All formats share the last two of `files`, so only the same matrix may have several under one prefix.
 
-    Returns the provenance of the formats that will stay, by the endings of their names.
+    `options` are those of `options_in`, if they are known yet. Returns the provenance of the formats that
+    will stay, by the endings of their names.
     """
     *_, listed, notes = paths
     others = [
@@ -489,7 +591,8 @@ def check_prefix(paths: Sequence[Path], digest: str, method: str, ids: str) -> d
     with suppress(OSError, ValueError, LookupError, TypeError):
         told = json.loads(notes.read_text())
         made_of = told["provenance"]["inputs"][0]["digest"], method_in(told), listed.read_text("utf-8")
-        if made_of == (digest, method, ids) and _OWN_ENDINGS.issuperset(others):
+        is_same = made_of == (digest, method, ids) and options in (None, options_in(told))
+        if is_same and _OWN_ENDINGS.issuperset(others):
             return {
                 ending: told.get("other_formats", {}).get(ending, told["provenance"]) for ending in others
             }
@@ -520,11 +623,12 @@ def id_lines(count: int, samples: list[str] | None, families: list[str] | None, 
 
 @contextmanager
 def _drafts(
-    result: StoredResult, paths: Sequence[Path], format: Format, cutoff: float | None
+    result: _Described, paths: Sequence[Path], format: Format, cutoff: float | None
 ) -> Iterator[list[Path]]:
     """Writes the last two of `files`, and yields temporary paths for the others."""
     lines = id_lines(result.shape[0], result.labelled.row_samples, result.labelled.row_families, format)
-    matrix = result.provenance["inputs"][0]["digest"], method_of(result), lines
+    options = options_in({**_notes(result, cutoff), "provenance": result.provenance})
+    matrix = result.provenance["inputs"][0]["digest"], method_of(result), lines, options
     check_prefix(paths, *matrix)
 
     def describe() -> None:
@@ -582,7 +686,7 @@ class _Triangle:
 
 
 def _write_sparse(
-    result: StoredResult,
+    result: _Described,
     paths: Sequence[Path],
     format: Format,
     cutoff: float,

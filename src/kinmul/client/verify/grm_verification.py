@@ -6,6 +6,7 @@ import zlib
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
+from itertools import product
 from pathlib import Path
 from typing import Any
 
@@ -15,10 +16,10 @@ from numpy.typing import NDArray
 from kinmul.client import undefined_notes
 from kinmul.client.export.grm_notes import method_in
 from kinmul.client.transport.transfer import Progress, in_parallel
-from kinmul.client.verify import ancestry, model_choices, recheck_grm
+from kinmul.client.verify import ancestry, model_choices, pair_verification, recheck_grm
+from kinmul.client.verify.grm_formula import Formula, GivenFiles
 from kinmul.client.verify.sampling import Numbers, Sample, only
 from kinmul.data.cohorts.source import Source
-from kinmul.data.labels import is_haploid
 from kinmul.errors import Corrupt, Refused
 
 ENDINGS = ".grm.bin", ".grm.sp", ".grm.mtx", ".grm.txt", ".grm.txt.gz"
@@ -26,6 +27,7 @@ TOLERANCE = 1e-7  # the most that kinmul declares
 FILE_ROUNDING = 2.0**-24  # relative: that of float32, which is coarser than the text formats'
 SIDE = 1024  # samples in a block
 _MATRIX_MARKET = "matrix", "coordinate", "real", "symmetric"
+_LINE = np.dtype([("row", "i8"), ("column", "i8"), ("NSNP", "i8"), ("RELATIONSHIP", "f8")])
 
 Floats = NDArray[np.float64]
 
@@ -71,6 +73,7 @@ def compare(
     asked: float | None,
     sample: Sample,
     progress: Progress | None,
+    given: GivenFiles,
 ) -> tuple[float, tuple[str, ...]]:
     """Raises `Corrupt` at the first wrong entry, and otherwise returns the tolerance and any caveats.
 
@@ -133,20 +136,17 @@ def compare(
         worst = max(in_parallel(partial(check_adjusted, model), blocks, progress))
         trusted = model_choices.compare(used, source, notes["provenance"], sampled=bool(sample.taken))
         return ancestry.rounded_up(worst), (*trusted, model.caveat(), *describe_undefined())
-    parts = in_parallel(
-        lambda span: recheck_grm.totals(source.packed(*span), source.markers), list(source.spans())
-    )
-    totals = sum(parts, start=np.zeros((2, source.markers), np.int64))
+    formula = Formula(notes, [source], given, path)
 
     def check(scaling: Floats, block: tuple[range, range]) -> None:
         rows, columns = (genotypes.packed(span.start, span.stop) for span in block)
         numbers = [chosen[span] for span in block]
-        entries, markers = recheck_grm.relationships(rows, columns, scaling)
+        entries, markers = recheck_grm.relationships(rows, columns, scaling, at_mean=formula.at_mean)
         require(_problem(read(*block), entries, markers, numbers, cutoff))
         count_undefined(entries, block)
 
     for method in [method_in(notes)] if notes else ["gcta", "plink2"]:
-        scaling = recheck_grm.standardisation(totals, method, haploid=is_haploid(source.steps))
+        scaling = formula.standardisation(method)
         try:
             list(in_parallel(partial(check, scaling), blocks, progress))
         except Corrupt as failure:
@@ -155,6 +155,58 @@ def compare(
         else:
             return TOLERANCE, tuple(describe_undefined())
     raise failures[0]
+
+
+def compare_between(
+    path: Path,
+    notes: dict[str, Any],
+    sides: tuple[Source, Source],
+    saved: Callable[[Numbers, Numbers], Floats] | None,
+    sample: Sample,
+    progress: Progress | None,
+    given: GivenFiles,
+) -> tuple[str, ...]:
+    """As `compare`, for the matrix between two cohorts. `saved` reads a whole one. Returns any caveats."""
+    formula, shape = Formula(notes, sides, given, path), (sides[0].samples, sides[1].samples)
+    lines = np.empty(0, _LINE) if saved else pair_verification._read(path, *sides, _LINE)
+    if np.any(np.diff(lines["row"] * shape[1] + lines["column"]) <= 0):
+        raise Corrupt(f"{path} does not list its pairs each once and in order; fetch it again")
+    lines, *chosen = sample.of_list(lines, shape, within=False)
+    genotypes, scaling = list(map(only, sides, chosen)), formula.standardisation(method_in(notes))
+
+    def check(corner: tuple[int, ...]) -> NDArray[np.bool_]:
+        spans = [slice(first, first + SIDE) for first in corner]
+        rows, columns = numbers = [own[span] for own, span in zip(chosen, spans, strict=True)]
+        packed = [own.packed(span.start, span.stop) for own, span in zip(genotypes, spans, strict=True)]
+        entries, markers = recheck_grm.relationships(packed[0], packed[1], scaling, at_mean=formula.at_mean)
+        if saved:
+            block = _Block(np.asarray(saved(rows, columns)))
+        else:
+            some = lines[slice(*lines["row"].searchsorted([spans[0].start, spans[0].stop]))]
+            some = some[some["column"] // SIDE == corner[1] // SIDE]
+            at, found, counts = (
+                (some["row"] % SIDE, some["column"] % SIDE),
+                np.zeros(entries.shape),
+                markers.copy(),
+            )
+            listed = np.zeros(entries.shape, bool)
+            found[at], listed[at], counts[at] = some["RELATIONSHIP"], True, some["NSNP"]
+            block = _Block(found, listed, counts)
+        cutoff = -np.inf if saved else notes["cutoff"]
+        if problem := _problem(block, entries, markers, numbers, cutoff, between=True):
+            names = f"{sides[0].name} and {sides[1].name}"
+            raise Corrupt(
+                f"{path} is not the relationship matrix of {names}: {problem}; fetch or compute it again"
+            )
+        return np.isnan(entries)
+
+    corners = list(product(*(range(0, len(own), SIDE) for own in chosen)))
+    counts = np.zeros(len(chosen[0]) + len(chosen[1]), np.int64)
+    for (top, left), is_nan in zip(corners, in_parallel(check, corners, progress), strict=True):
+        counts[top:][: len(is_nan)] += is_nan.sum(axis=1)
+        counts[len(chosen[0]) + left :][: is_nan.shape[1]] += is_nan.sum(axis=0)
+    ids = undefined_notes.stacked([each.labels for each in genotypes], (len(chosen[0]), len(chosen[1])))
+    return tuple(undefined_notes.describe_between(counts, ids, sparse=not saved))
 
 
 def _compare_saige_ids(path: Path, source: Source) -> None:
@@ -178,8 +230,11 @@ def _problem(
     block: list[Numbers],
     cutoff: float,
     tolerance: float | Floats = TOLERANCE,
+    *,
+    between: bool = False,
 ) -> str:
     rows, columns = np.array(block[0])[:, None], np.array(block[1])
+    on_diagonal = (rows == columns) & (not between)
     allowed = tolerance + FILE_ROUNDING * np.abs(entries)
     close = (np.abs(saved.entries - entries) <= allowed) | (np.isnan(saved.entries) & np.isnan(entries))
     problems = {"is {saved:.9g}, and should be {right:.9g}": ~close}
@@ -187,17 +242,16 @@ def _problem(
         problems = {
             "is {saved:.9g}, and should be {right:.9g}": saved.listed & ~close,
             "is not listed, and should be {right:.9g}": ~saved.listed
-            & ((entries >= cutoff + allowed) | (rows == columns)),
+            & ((entries >= cutoff + allowed) | on_diagonal),
             "is listed, but {right:.9g} is under the cutoff": saved.listed
-            & (rows != columns)
+            & ~on_diagonal
             & ~(entries >= cutoff - allowed),
         }
     if saved.markers is not None:
-        problems["does not have its {markers:.0f} markers in the .N.bin file"] = (
-            saved.markers != markers.astype("f4")
-        )
+        words = "does not have its {markers:.0f} markers" + " in the .N.bin file" * (not between)
+        problems[words] = saved.markers != (markers if between else markers.astype("f4"))
     for words, wrong in problems.items():
-        for at in map(tuple, np.argwhere(wrong & (rows >= columns))[:1]):
+        for at in map(tuple, np.argwhere(wrong & ((rows >= columns) | between))[:1]):
             what = words.format(saved=saved.entries[at], right=entries[at], markers=markers[at])
             return f"the entry in row {block[0][at[0]]:,} and column {block[1][at[1]]:,} {what}"
     return ""

@@ -370,7 +370,7 @@ def _parse(
         if name == "DEGREE":
             lines[name] = [degree or "nothing" for degree in columns[name]]
         else:
-            lines[name] = list(map(float if name == "KINSHIP" else int, columns[name]))
+            lines[name] = list(map(float if line[name].kind == "f" else int, columns[name]))
     return lines
 
 

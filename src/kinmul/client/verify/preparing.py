@@ -85,6 +85,12 @@ class Prepared:
     caveats: tuple[str, ...]
 
 
+def folders_of(result: Path, *inputs: Genotypes | None) -> list[Path]:
+    """Returns where to look for a list that the provenance names."""
+    files = (Path(each) for each in inputs if isinstance(each, str | os.PathLike))
+    return [Path(), result.parent, *(each.parent for each in files)]
+
+
 def prepare(
     record: Record,
     a: Genotypes,
@@ -105,11 +111,7 @@ def prepare(
         of_a, of_b = (_files_in(steps) - 1 for steps in record.sides)
         cut = of_a if len(batches) == of_a + of_b else len(batches)
         files, sides = [[a, *batches[:cut]], [b, *batches[cut:]]], record.sides
-    folders = [
-        Path(),
-        result.parent,
-        *(Path(each).parent for each in (a, b) if isinstance(each, str | os.PathLike)),
-    ]
+    folders = folders_of(result, a, b)
     replay = _Replay(record, list(map(_repeatable, sides, files)), read_lists(given), folders)
     inputs, reading = replay.sides(sides, files, is_last=True)
     return Prepared(

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 _SLAB_BYTES = 256  # of packed rows that are turned into floats at a time
 _NO_CALL = 3
+_TINY = 1e-300  # so that no weight above 0 becomes 0
 
 
 def totals(packed: NDArray[np.uint8], markers: int) -> NDArray[np.int64]:
@@ -19,32 +20,57 @@ def totals(packed: NDArray[np.uint8], markers: int) -> NDArray[np.int64]:
     return np.stack([called.sum(axis=0, dtype=np.int64), (codes * called).sum(axis=0, dtype=np.int64)])
 
 
-def standardisation(totals: NDArray[np.int64], method: str, *, haploid: bool = False) -> NDArray[np.float64]:
-    """For each marker, the mean to take from its genotypes, their factor, and 1 if the marker counts."""
+def standardisation(
+    totals: NDArray[np.int64],
+    method: str,
+    frequencies: NDArray[np.float64] | None = None,
+    weights: NDArray[np.float64] | None = None,
+    *,
+    haploid: bool = False,
+    at_mean: bool = False,
+) -> NDArray[np.float64]:
+    """For each marker, the mean to take from its genotypes, their factor, and its weight if it counts."""
     called, copies = totals
-    frequency = copies / np.maximum(2 * called, 1)
-    variance = 2 * frequency * ((2 * called - copies) / np.maximum(2 * called, 1))
-    if haploid:  # its calls are 0 and 2
-        variance *= 2
+    frequency, other = np.array([copies, 2 * called - copies]) / np.maximum(2 * called, 1)
+    is_known = called > 0
+    if frequencies is not None:
+        frequency, other, is_known = frequencies, 1 - frequencies, np.full(len(called), True)
+    variance = (4 if haploid else 2) * frequency * other  # a haploid species' calls are 0 and 2
+    weight = (
+        np.ones(len(called)) if weights is None else np.where(weights > 0, weights / weights.max() + _TINY, 0)
+    )
     if method == "vanraden":
-        variance = np.full_like(variance, variance.sum() / max(1, np.count_nonzero(called)))
-    counts = variance > 0 if method == "gcta" else np.ones(len(called))
-    return np.stack([2 * frequency, 1 / np.sqrt(np.where(variance > 0, variance, np.inf)), counts])
+        variance = np.full_like(variance, weight @ variance / (weight @ is_known or 1))
+        weight = weight * is_known if at_mean else weight
+    elif method == "gcta":
+        weight = weight * (variance > 0)
+    return np.stack([2 * frequency, np.sqrt(weight / np.where(variance > 0, variance, np.inf)), weight])
 
 
 def relationships(
-    rows: NDArray[np.uint8], columns: NDArray[np.uint8], standardisation: NDArray[np.float64]
+    rows: NDArray[np.uint8],
+    columns: NDArray[np.uint8],
+    standardisation: NDArray[np.float64],
+    *,
+    at_mean: bool = False,
 ) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
-    """The entries between two sets of packed samples, and how many markers are called in both."""
-    sums, shared = np.zeros((2, len(rows), len(columns)))
+    """The entries between two sets of packed samples, and over how many markers each is a mean."""
+    sums, weights, shared = np.zeros((3, len(rows), len(columns)))
     for at in range(0, rows.shape[1], _SLAB_BYTES):
-        mean, factor, counts = standardisation[:, 4 * at : 4 * (at + _SLAB_BYTES)]
-        a, b = (_codes(side[:, at : at + _SLAB_BYTES])[:, : len(mean)] for side in (rows, columns))
-        in_a, in_b = (a != _NO_CALL) & (counts > 0), (b != _NO_CALL) & (counts > 0)
+        some = standardisation[:, 4 * at : 4 * (at + _SLAB_BYTES)]
+        mean, factor, weight = some[:, used := np.flatnonzero(some[2])]
+        if not len(used):
+            continue
+        a, b = (_codes(side[:, at : at + _SLAB_BYTES]).take(used, axis=1) for side in (rows, columns))
+        in_a, in_b = a != _NO_CALL, b != _NO_CALL
         sums += ((a - mean) * factor * in_a) @ ((b - mean) * factor * in_b).T
-        shared += len(mean) if in_a.all() and in_b.all() else in_a.astype("f4") @ in_b.astype("f4").T
+        if at_mean or (in_a.all() and in_b.all()):
+            shared, weights = shared + len(used), weights + weight.sum()
+        else:
+            shared += (both := in_a.astype("f4") @ in_b.astype("f4").T)
+            weights += both if (weight == 1).all() else in_a * weight @ in_b.T
     with np.errstate(invalid="ignore"):
-        return sums / shared, shared
+        return sums / weights, shared
 
 
 def _codes(packed: NDArray[np.uint8]) -> NDArray[np.uint8]:

@@ -18,6 +18,7 @@ from kinmul.client import facts
 from kinmul.client.cohorts.cohort import Cohort
 from kinmul.client.export import pcs
 from kinmul.client.export.destinations import sidecar
+from kinmul.client.marker_files import ByMarker
 from kinmul.client.transport.transfer import Progress, in_parallel
 from kinmul.client.verify import (
     ancestry,
@@ -31,6 +32,7 @@ from kinmul.client.verify import (
     rescreen,
     unrelated_sets,
 )
+from kinmul.client.verify.grm_formula import GivenFiles
 from kinmul.client.verify.pair_verification import (
     listed_in,
     unchecked_families,
@@ -38,7 +40,7 @@ from kinmul.client.verify.pair_verification import (
     verify_entries,
     verify_pairs,
 )
-from kinmul.client.verify.sampling import Sample, Sampled, only
+from kinmul.client.verify.sampling import Numbers, Sample, Sampled, only
 from kinmul.data import chunks
 from kinmul.data.cohorts.reading import Missing, Reading, ReadingOptions, with_options
 from kinmul.data.cohorts.source import Source
@@ -95,6 +97,9 @@ def verify(
     batches: Sequence[Genotypes] = (),
     onto: str | os.PathLike[str] | None = None,
     unrelated: str | os.PathLike[str] | None = None,
+    read_freq: ByMarker | None = None,
+    weights: ByMarker | None = None,
+    partition: ByMarker | None = None,
     missing: Missing | None = None,
     align: bool = False,
     autosomes: bool = False,
@@ -125,6 +130,10 @@ def verify(
         batches: What was appended to A or merged with it, in that order, and then likewise for B.
         onto: For a projection, the prefix of the components that it was made on.
         unrelated: For a .kin0 file, the list of unrelated samples that was written with it.
+        read_freq: For a matrix, the frequencies that it was made with. By default a file of the recorded name
+            is looked for here, beside the result and beside the inputs.
+        weights: Likewise, its weights.
+        partition: Likewise, its groups of markers.
         all_chromosomes: For kinship or a matrix, counts X, Y and MT too, which are otherwise left out.
     """
     reading = Reading(missing=missing or Reading.missing, align=align, autosomes=autosomes, **options)
@@ -135,9 +144,12 @@ def verify(
         raise Refused("bad-input", "batches is a list, with a path or an array for each batch")
     if any(isinstance(each, Cohort) for each in (a, b, *batches)):
         raise Refused("bad-input", "a table is verified against your own files, not against stored cohorts")
-    path, record = Path(path), preparing.Record()
+    path, record, is_between = Path(path), preparing.Record(), False
     with suppress(Corrupt, Refused):  # the check of each kind of result says what is wrong with its record
-        record = _record_of(path)
+        record, is_between = _record_of(path), _is_between(_notes_of(path))
+    lists = GivenFiles(
+        (read_freq, weights, partition), missing == "mean", preparing.folders_of(path, a, b), []
+    )
     prepared = preparing.prepare(record, a, b, batches, reading, path)
     listed = (
         None
@@ -161,7 +173,9 @@ def verify(
     elif path.name.endswith(grm_verification.ENDINGS):
         if prepared.b is not None:
             raise Refused("bad-input", "a relationship matrix is of one cohort with itself; leave out B")
-        checked = _verify_matrix(path, own_files(autosomal=True)[0], min, part, progress)
+        checked = _verify_matrix(path, own_files(autosomal=True)[0], min, part, progress, lists)
+    elif is_between:
+        checked = _verify_between(path, *own_files(autosomal=True), part, progress, lists)
     elif listed == "entries":
         checked = _verify_list(path, *own_files(autosomal=False), min, part, progress, verify_entries)
     elif listed == "kinship":
@@ -170,21 +184,26 @@ def verify(
         checked = _verify_some(path, _open(path), *own_files(autosomal=False), part, progress)
     else:
         checked = _verify(path, _open(path), *own_files(autosomal=False), progress)
-    return replace(checked, caveats=checked.caveats + prepared.caveats, options=prepared.options)
+    return replace(
+        checked, caveats=checked.caveats + prepared.caveats, options=(*prepared.options, *lists.taken)
+    )
 
 
 def _record_of(path: Path) -> preparing.Record:
     """Returns how the result's provenance says that its cohorts were made. Empty if it has none."""
     try:
-        if path.is_dir():
-            notes = _open(path).attributes
-        elif path.name.endswith(grm_verification.ENDINGS):
-            notes = grm_verification.notes_of(path)
-        else:
-            notes = json.loads(sidecar(path).read_text()) if sidecar(path).exists() else {}
+        notes = _notes_of(path)
         return preparing.Record.of(notes["provenance"]) if notes else preparing.Record()
     except (ValueError, LookupError, TypeError, AttributeError) as error:
         raise Corrupt(f"the provenance of {path} is damaged ({error!r})") from None
+
+
+def _notes_of(path: Path) -> Any:
+    if path.is_dir():
+        return _open(path).attributes
+    if path.name.endswith(grm_verification.ENDINGS):
+        return grm_verification.notes_of(path)
+    return json.loads(sidecar(path).read_text()) if sidecar(path).exists() else {}
 
 
 def _verify_list(
@@ -236,7 +255,12 @@ def _verify_list(
 
 
 def _verify_matrix(
-    path: Path, source: Source, cutoff: float | None, sample: Sample, progress: Progress | None
+    path: Path,
+    source: Source,
+    cutoff: float | None,
+    sample: Sample,
+    progress: Progress | None,
+    given: GivenFiles,
 ) -> Verified:
     notes, digest = grm_verification.notes_of(path), _digest(source)
     try:
@@ -248,11 +272,43 @@ def _verify_matrix(
         _compare_ids(f"the IDs beside {path}", *ids, source, recorded)
     elif notes and source.labels.samples:
         raise Refused("bad-input", f"the .grm.id that was written with {path} is absent; fetch it again")
-    tolerance, caveats = grm_verification.compare(path, notes, source, cutoff, sample, progress)
+    tolerance, caveats = grm_verification.compare(path, notes, source, cutoff, sample, progress, given)
     shape = source.samples, source.samples
     return Verified(
         shape, (digest, digest), bool(notes), None, tolerance=tolerance, sampled=sample.taken, caveats=caveats
     )
+
+
+def _verify_between(
+    path: Path, a: Source, b: Source, sample: Sample, progress: Progress | None, given: GivenFiles
+) -> Verified:
+    notes, digests, read = _notes_of(path), (_digest(a), _digest(b)), None
+    if notes["cutoff"] is None:
+        _require_shape(path, saved := _open(path), a, b)
+        read = partial(_entries_at, saved)
+    for side, source in enumerate((a, b)):
+        if read:
+            _compare(notes, side, source, digests[side])
+        else:
+            _compare_digests(notes["provenance"]["inputs"][side]["digest"], source, digests[side])
+    caveats = grm_verification.compare_between(path, notes, (a, b), read, sample, progress, given)
+    shape, tolerance = (a.samples, b.samples), grm_verification.TOLERANCE
+    return Verified(shape, digests, True, None, tolerance=tolerance, sampled=sample.taken, caveats=caveats)
+
+
+def _entries_at(saved: _Saved, rows: Numbers, columns: Numbers) -> NDArray[np.float64]:
+    """In these ascending rows and columns. A sample's rows lie far apart, so they are read one by one."""
+    across = slice(columns[0], columns[-1] + 1)
+    runs = np.split(rows, np.flatnonzero(np.diff(rows) > 1) + 1)
+    parts = (_entries(saved, slice(run[0], run[-1] + 1), across)[:, columns - columns[0]] for run in runs)
+    return np.concatenate(list(parts), dtype=np.float64)
+
+
+def _is_between(notes: dict[str, Any]) -> bool:
+    """Whether these notes are of a relationship matrix between two cohorts."""
+    with suppress(LookupError, TypeError):
+        return "between" in notes["provenance"]["plan"]["reducer"] and "cutoff" in notes
+    return False
 
 
 def _verify_components(
@@ -415,7 +471,7 @@ def _open(path: Path) -> _Saved:
         saved = _open_npy(path) if path.suffix == ".npy" else _open_zarr(path)
     except (OSError, ValueError, EOFError, LookupError, TypeError) as error:
         raise Refused("bad-input", f"{path} is not a readable .npy or .zarr table: {error}") from None
-    if saved.dtype.kind not in "iu" or saved.dtype.itemsize > 4:
+    if (saved.dtype.kind not in "iu" or saved.dtype.itemsize > 4) and not _is_between(saved.attributes):
         raise Refused("bad-input", f"{path} holds {saved.dtype}, and kinmul's tables hold int32")
     return saved
 

@@ -102,8 +102,11 @@ async def text_file(job_id: Reference, user: Caller, service: Served, request: R
     """Returns the .kin0 or .grm.sp file that `kinmul fetch` writes, if it has up to two million lines."""
     table = await find_table(service, user.name, job_id)
     reducer = table.plan.reducer
-    if reducer.kind not in PAIRS_OF and (reducer.kind not in OF_RELATIONSHIPS or reducer.minimum is None):
-        raise Refused("bad-input", f"job {job_id} has neither pairs nor a sparse relationship matrix")
+    is_sparse_matrix = reducer.kind in OF_RELATIONSHIPS and reducer.minimum is not None
+    if reducer.kind not in PAIRS_OF and not (is_sparse_matrix and not table.plan.counts_of_b):
+        raise Refused(
+            "bad-input", f"job {job_id} has neither pairs nor a sparse relationship matrix of one cohort"
+        )
     _require_listable(job_id, table)
 
     async def work(numbered: dict[int, bytes]) -> bytes:

@@ -194,6 +194,7 @@ class OwnedJob:
             self._plan if with_plan else b"",
             {slot: self._roster[slot] for slot in slots_named(tasks)},
             vouchers.key_for(self._secret, name),
+            claim.marker_lists if with_plan else b"",
         )
 
     def load_on(self, name: str) -> Load | None:

@@ -4,7 +4,7 @@
 import { call, text } from "./api.js";
 import { allIds, identity, idHeadings } from "./ids.js";
 import { pairFields, pairsOf, relatedness } from "./kinship.js";
-import { componentFiles, entriesFile, largeEntries, pcsFile } from "./printed.js";
+import { componentFiles, entriesFile, largeEntries, pcsFile, relationshipsFile } from "./printed.js";
 import { allTiles, eachTile, inOrder, integers, placesOf, records, shapeOf } from "./tiles.js";
 
 // A file is made in memory, where Chromium kept 484 MB but not 1 GB. Larger ones are left to the command line.
@@ -42,8 +42,9 @@ async function dense(manifest, Entries, length, index, layer, options) {
 
 async function npy(manifest, options) {
   const [rows, columns] = shapeOf(manifest);
-  const header = `{'descr': '<i4', 'fortran_order': False, 'shape': (${rows}, ${columns}), }`.padEnd(117) + "\n";
-  const entries = await dense(manifest, Int32Array, rows * columns, (row, column) => row * columns + column, 0, options);
+  const [type, Entries] = manifest.reducer === "grm" ? ["<f8", Float64Array] : ["<i4", Int32Array];
+  const header = `{'descr': '${type}', 'fortran_order': False, 'shape': (${rows}, ${columns}), }`.padEnd(117) + "\n";
+  const entries = await dense(manifest, Entries, rows * columns, (row, column) => row * columns + column, 0, options);
   return [Uint8Array.of(0x93), "NUMPY", Uint8Array.of(1, 0, header.length, 0), header, entries];
 }
 
@@ -86,7 +87,8 @@ const idFile = (manifest) => [Array.from({ length: shapeOf(manifest)[0] }, (_, a
 async function tableNotes(manifest) {
   const [row_samples, row_families] = await allIds(manifest, "row");
   const [column_samples, column_families] = await allIds(manifest, "column");
-  return json({ row_samples, row_families, column_samples, column_families, provenance: manifest.provenance });
+  const notes = manifest.reducer === "grm" ? (await call(`jobs/${manifest.job}/summary`)).notes : {};
+  return json({ ...notes, row_samples, row_families, column_samples, column_families, provenance: manifest.provenance });
 }
 
 async function kin0(manifest, options) {
@@ -113,7 +115,13 @@ export function filesOf(manifest) {
     const model = reducer === "pc-relate" && { ".kin0.pcs": (options) => pcsFile(manifest, pairFields(manifest), options) };
     return { ".kin0": (options) => kin0(manifest, options), ...model, ".kin0.json": () => notesFile(manifest) };
   }
-  if (reducer === "table") {
+  const { between, lists } = provenance.plan.reducer;
+  if (lists?.names) return {}; // the command writes all of those matrices in one pass
+  if (between && minimum !== null) {
+    const list = async (options) => relationshipsFile(manifest, await relationships(manifest, options));
+    return { ".tsv": list, ".tsv.json": () => notesFile(manifest) };
+  }
+  if (reducer === "table" || between) {
     return { ".npy": (options) => npy(manifest, options), ".npy.json": () => tableNotes(manifest) };
   }
   if (reducer === "above") {

@@ -1,7 +1,7 @@
 // A finished table or relationship matrix as a heat map.
 
 import { count, html } from "./dom.js";
-import { WINDOW, shrink } from "./pooling.js";
+import { WINDOW, namesOf, shrink } from "./pooling.js";
 import { readInto } from "./reading.js";
 
 const RAMP = [[16, 32, 58], [43, 106, 155], [95, 179, 161], [238, 214, 140], [255, 250, 235]];
@@ -50,7 +50,16 @@ function figure(job, picture, move) {
   return html("div", { class: "heat" }, map, html("div", {}, side));
 }
 
-export function heatMap(job, manifest, signal, place, top = 0, left = 0) {
-  const move = (...corner) => heatMap(job, manifest, signal, place, ...corner);
-  readInto(place, signal, async () => [figure(job, await shrink(manifest, top, left, signal), move)]);
+function chooser(names, chosen, choose) {
+  const select = html("select", { id: "matrix" }, names.map((name) => html("option", {}, name)));
+  select.selectedIndex = chosen;
+  select.addEventListener("change", () => choose(select.selectedIndex));
+  return html("label", {}, "Matrix ", select);
+}
+
+export function heatMap(job, manifest, signal, place, top = 0, left = 0, matrix = 0) {
+  const move = (...corner) => heatMap(job, manifest, signal, place, ...corner, matrix);
+  const names = namesOf(manifest);
+  const choice = names.length ? [chooser(names, matrix, (other) => heatMap(job, manifest, signal, place, top, left, other))] : [];
+  readInto(place, signal, async () => [...choice, figure(job, await shrink(manifest, top, left, signal, matrix), move)]);
 }

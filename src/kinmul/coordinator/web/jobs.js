@@ -4,7 +4,7 @@ import { call, freshKey } from "./api.js";
 import { ask, shareDialog } from "./dialogs.js";
 import { button, count, duration, html, metric, note, when } from "./dom.js";
 
-const size = (job) => (job.a === job.b || !["table", "above", "kinship"].includes(job.reducer) ? count(job.shape[0]) : job.shape.map(count).join(" × "));
+const size = (job) => (job.a === job.b || !["table", "above", "kinship", "grm"].includes(job.reducer) ? count(job.shape[0]) : job.shape.map(count).join(" × "));
 const took = (job) => duration(Math.max(0, (new Date(job.ended_at) - new Date(job.accepted_at)) / 1000));
 const state = (job) => html("span", { class: `state ${job.state}` }, job.repairing ? "done, mending" : job.state);
 const archiving = (job) => job.state === "done" && job.tiles.archived < job.tiles.total;

@@ -85,9 +85,16 @@ export async function largeEntries(manifest, options) {
   return inOrder(stored.concat(turned(stored.filter(({ row, column }) => Math.floor(row / side) !== Math.floor(column / side)))));
 }
 
-export async function entriesFile(manifest, options) {
-  const [entries, sides, headings] = [await largeEntries(manifest, options), ["row", "column"], idHeadings(manifest)];
+// A line for each entry, with its samples' IDs and then its `fields`.
+async function pairsFile(manifest, entries, headings, fields) {
+  const sides = ["row", "column"];
   for (const side of sides) await fetchIds(manifest, side, entries.map((entry) => entry[side]));
-  const lines = entries.map((entry) => line([...sides.map((side) => identity(manifest, side, entry[side])), entry.value]));
-  return [`#${headings}\tVALUE\n`, lines.join("")];
+  const lines = entries.map((entry) => fields(sides.map((side) => identity(manifest, side, entry[side])), entry));
+  return [`#${idHeadings(manifest)}\t${headings}\n`, lines.join("")];
 }
+
+export const entriesFile = async (manifest, options) =>
+  pairsFile(manifest, await largeEntries(manifest, options), "VALUE", (ids, { value }) => line([...ids, value]));
+
+export const relationshipsFile = (manifest, entries) =>
+  pairsFile(manifest, entries, "NSNP\tRELATIONSHIP", (ids, { markers, value }) => line([...ids, markers], [value]));

@@ -53,7 +53,8 @@ function downloads(job, manifest) {
   const buttons = Object.entries(filesOf(manifest)).map(([ending, make]) =>
     button(`↓ ${stem}${ending}`, job.id, (event) => save(stem + ending, make, event)),
   );
-  const command = html("code", {}, `kinmul fetch ${job.id} --out ./${stem}${FETCHED[job.reducer] ?? ""}`);
+  const between = manifest.provenance.plan.reducer.between && (manifest.minimum === null ? ".zarr" : ".tsv");
+  const command = html("code", {}, `kinmul fetch ${job.id} --out ./${stem}${between ?? FETCHED[job.reducer] ?? ""}`);
   return html("div", { id: "downloads" }, html("div", { class: "row" }, buttons), status, note("In a terminal: ", command));
 }
 

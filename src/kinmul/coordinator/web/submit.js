@@ -11,9 +11,9 @@ let key; // the same until the form changes, so that submitting twice starts one
 let opening = 0; // a list that was asked for at an earlier opening of the form fills nothing
 
 function submission() {
-  const { reducer, a, b, least, cutoff, method, pcs, pairwise, all_chromosomes } = Object.fromEntries(new FormData(form));
+  const { reducer, a, b, least, cutoff, method, pcs, pairwise, mean, all_chromosomes } = Object.fromEntries(new FormData(form));
   const minimum = least || cutoff ? Number(least || cutoff) : undefined;
-  const missing = pairwise ? "pairwise" : "refuse";
+  const missing = mean ? "mean" : pairwise ? "pairwise" : "refuse";
   return { reducer, a, b: b || undefined, minimum, method, pcs: pcs && Number(pcs), missing, all_chromosomes: Boolean(all_chromosomes) };
 }
 
@@ -30,10 +30,11 @@ const refusal = ({ message }) => [
 
 async function forecast() {
   const mine = (key = freshKey());
-  const { reducer, pairwise } = form.elements;
+  const { reducer, pairwise, mean } = form.elements;
   for (const label of form.querySelectorAll("[data-for]")) offer(label, label.dataset.for.includes(reducer.value));
   const { a, b } = submission();
   offer(pairwise.parentNode, cohorts.some((cohort) => cohort.missing && [a, b].includes(cohort.id)));
+  offer(mean.parentNode, reducer.value === "grm" && !pairwise.disabled);
   if (!a) return show("forecast", note("You have no cohort yet. Store one with ", html("code", {}, "kinmul upload"), "."));
   show("forecast", note("Planning…"));
   const describe = ({ reused, seconds, table_bytes }) =>

@@ -50,6 +50,15 @@ def cohorts_in(words: Sequence[str], *, align: bool) -> list[Group]:
     return [in_pattern_order(group) for group in groups]
 
 
+def may_be_one(words: Sequence[str]) -> bool:
+    """Whether these could be one cohort's files. Only the first and the last are looked into."""
+    words = _without_companions(words)
+    if len(words) == 1 or not all(map(files.matching, words)):
+        return len(words) == 1
+    first, last = _beginning(words[0]), _beginning(words[-1])
+    return not (first and last) or first.samples == last.samples
+
+
 def in_pattern_order(words: Sequence[str]) -> Group:
     """One cohort's files. The shell puts chr10 before chr2, and a quoted pattern does not.
 

@@ -20,7 +20,7 @@ from kinmul.errors import Refused
 Location = str | os.PathLike[str]
 Names = Location | Collection[str]  # a file that lists them, or the names themselves
 Chromosomes = str | int | Collection[str | int]
-Missing = Literal["refuse", "pairwise"]
+Missing = Literal["refuse", "pairwise", "mean"]
 
 ABSENT_WORDS = ("missing", "ref", "merged")
 LISTS = ("keep", "remove", "extract", "exclude")
@@ -57,7 +57,9 @@ class Reading:
     # measured. See journal/the-genotypes-that-were-meant.md.
     # Use it if calls are missing.
     missing: Missing = _option(
-        "refuse", '"pairwise" accepts missing calls, and counts over the markers called in both samples.'
+        "refuse",
+        '"pairwise" accepts missing calls, and counts over the markers called in both samples. '
+        '"mean", for relationship matrices, counts a missing call as twice its allele frequency.',
     )
     # Use it to align cohorts that list different markers. See journal/absent-sites-are-declared.md.
     absent: str | None = _option(

@@ -4,7 +4,7 @@ import threading
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from functools import cached_property
-from typing import Self, TypeVar
+from typing import Self, TypeVar, get_args
 
 import numpy as np
 from numpy.typing import NDArray
@@ -48,8 +48,8 @@ class Source:
     last_check: Callable[[], None] | None = None
 
     def __post_init__(self) -> None:
-        if self.missing not in ("refuse", "pairwise"):
-            raise Refused("bad-input", f"missing is 'refuse' or 'pairwise', not {self.missing!r}")
+        if self.missing not in get_args(Missing):
+            raise Refused("bad-input", f"missing is 'refuse', 'pairwise' or 'mean', not {self.missing!r}")
         if not (self.samples and self.markers):
             size = f"{self.samples:,} samples and {self.markers:,} markers"
             left_out = f" ({describe(self.report)})" if self.report else ""
@@ -168,7 +168,8 @@ def refuse_missing(name: str, count: int, first: str) -> Refused:
         "bad-input",
         f"{name} has {count:,} missing calls, the first at {first}; if those calls failed, impute them, drop "
         "their markers with --geno 0, or pass --missing pairwise to count over the markers called in both "
-        f"samples. {IF_MERGED}: pass --absent merged instead. {WORD_FOR_EACH}",
+        f"samples, or for `grm --method vanraden` --missing mean. {IF_MERGED}: "
+        f"pass --absent merged instead. {WORD_FOR_EACH}",
     )
 
 

@@ -57,6 +57,7 @@ class Work(msgspec.Struct, frozen=True, kw_only=True):
     rank: float
     forecast_s: float | None = None
     bearable_losses: int | None = None  # of the pool's workers
+    marker_lists: bytes | None = None
 
 
 class StoredTable(msgspec.Struct, frozen=True):
@@ -248,10 +249,10 @@ _WITHDRAW = f"{_LOCK_ATTEMPT} INSERT INTO idempotency_keys SELECT {_ATTEMPT} ON 
 _ACCEPT = f"""
 {_LOCK_ATTEMPT}
 {ONE_AT_A_TIME}
-INSERT INTO jobs ({_REQUEST}, {_HOW}, forecast_s, bearable_losses, protocol)
+INSERT INTO jobs ({_REQUEST}, {_HOW}, forecast_s, bearable_losses, protocol, marker_lists)
 SELECT {_REQUESTED}, %(id)s, false, %(plan)s, %(grid_rows)s, %(grid_columns)s, %(triangle)s, %(stripes)s,
     %(needs)s, %(work)s, %(size_class)s, %(rank)s, %(size)s, 'queued', %(forecast_s)s, %(bearable)s,
-    %(protocol)s
+    %(protocol)s, %(lists)s
 WHERE (SELECT count(*) {_UNFINISHED}) < %(queued)s AND {WITHIN_QUOTA} AND {_COHORTS_HELD}
     AND {TABLE_CAN_FIT} AND NOT EXISTS (SELECT FROM tombstones WHERE prefix = 'tables/' || %(id)s)
     AND NOT {_WITHDRAWN}
@@ -363,6 +364,7 @@ class Jobs:
             "rank": work.rank,
             "forecast_s": work.forecast_s,
             "protocol": plan.protocol,
+            "lists": work.marker_lists,
             "bearable": work.bearable_losses,
             "size": work.table_bytes,
             "quota": self._policy.quota_bytes,

@@ -22,6 +22,7 @@ MAX_FAILURES = 3  # of a job's owners, with no tile committed in between
 RETRY_AFTER_S = 1
 TILES_COUNTED_UNDER_LOCK, COUNT_S = 1 << 20, 60.0
 SEGMENTS_PER_CALL = 10_000  # that a new owner reads at a time
+_MARKER_LISTS = "SELECT marker_lists FROM jobs WHERE id = %(id)s"
 
 
 class Fenced(KinmulError):
@@ -45,6 +46,7 @@ class Claim(msgspec.Struct, frozen=True):
     stripes_shown: int = 0  # by an earlier attempt. A job's report never goes back
     steps_shown: int = 0  # by an earlier owner
     work: float = 0  # the multiply-adds that its rank stands for
+    marker_lists: bytes = b""
 
     @property
     def table_id(self) -> str:
@@ -299,8 +301,11 @@ class Ownership:
                 claim = msgspec.convert(row | {"done": ()}, Claim, str_keys=True)
             except msgspec.ValidationError as error:
                 await self.owner_failed(row["job_id"], row["epoch"], f"its plan cannot be read: {error}")
-            else:
-                claims.append(await self.with_segments(claim) if claim.epoch > 1 else claim)
+                continue
+            if claim.plan.has_marker_lists:  # which may take megabytes
+                for found in await self._database.run(_MARKER_LISTS, {"id": claim.job_id}):
+                    claim = msgspec.structs.replace(claim, marker_lists=found["marker_lists"] or b"")
+            claims.append(await self.with_segments(claim) if claim.epoch > 1 else claim)
         return claims
 
     def _limits(self) -> dict[str, Any]:

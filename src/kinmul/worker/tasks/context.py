@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.analyses.centring import Centring
+from kinmul.analyses.marker_lists import NO_LISTS
 from kinmul.analyses.sampling import Classes, Drawn
 from kinmul.check.codings import Coding
 from kinmul.check.freivalds import Sketch
@@ -89,7 +90,7 @@ class Equipment:
 
 
 class JobContext:
-    def __init__(self, job: str, epoch: int, plan: bytes, equipment: Equipment) -> None:
+    def __init__(self, job: str, epoch: int, plan: bytes, equipment: Equipment, lists: bytes = b"") -> None:
         self.job = job
         self.epoch = epoch
         self.plan, self._plan_digest = msgspec.json.decode(plan, type=Plan), digest(plan)
@@ -107,6 +108,7 @@ class JobContext:
         self.totalling: dict[tuple[str, range], asyncio.Lock] = defaultdict(asyncio.Lock)
         self.counting = asyncio.Lock()  # so that lost counts of the markers are made again only once
         self.marker_counts = b""  # once they are tested
+        self.packed_lists, self.marker_lists = lists, NO_LISTS  # which are unpacked and tested with those
         self.classifying = asyncio.Lock()
         self.classes: Classes | None = None  # of the markers, for a sampled screen
         self.drawing = asyncio.Lock()

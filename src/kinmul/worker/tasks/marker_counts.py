@@ -3,16 +3,22 @@
 The counts are stored beside the cohort before the job is accepted, and the plan has their digest. Backups
 leave them out, and a reused result may be repaired from another copy of the cohort. So a worker that cannot
 find them counts the whole cohort itself, which is slow and gives the same bytes.
+Between two cohorts, each has its own counts, and the terms are made from their sum.
 
 The counts and the plan are one coordinator's work, so each worker tests them before it uses them.
 """
 
+import math
+from collections.abc import Sequence
 from functools import partial
 
 import numpy as np
+from numpy.typing import NDArray
 
+from kinmul.analyses import marker_lists
 from kinmul.analyses.grm import GrmReducer
-from kinmul.analyses.terms import MOST_ERROR, pack_counts
+from kinmul.analyses.terms import MOST_ERROR, Divisor, pack_counts
+from kinmul.check import terms
 from kinmul.data import chunks
 from kinmul.data.packing import count_by_marker
 from kinmul.errors import Corrupt, KinmulError
@@ -29,32 +35,80 @@ async def fetch(context: JobContext, effort: Effort) -> bytes:
         return b""
     async with context.counting:
         if not context.marker_counts:
-            counts = await _read(context, digest, effort)
-            await context.equipment.tile_threads.run(effort, partial(_test, context.plan, counts))
-            context.marker_counts = counts
+            digests = filter(None, [digest, context.plan.counts_of_b or None])
+            sides = [await _read(context, side, each, effort) for side, each in enumerate(digests)]
+            context.marker_counts = await context.equipment.tile_threads.run(
+                effort, partial(_tested, context, sides)
+            )
     return context.marker_counts
 
 
-def _test(plan: Plan, packed: bytes) -> None:
+def given(context: JobContext, counts: bytes, markers: range) -> tuple[terms.Given, NDArray[np.bool_]]:
+    """What the check takes of these markers' lists, and which of them count. `counts` are theirs."""
+    reducer, rounding = context.plan.reducer, context.plan.rounding
+    assert isinstance(reducer, GrmReducer) and rounding
+    frequencies, weights, _ = context.marker_lists.at(slice(markers.start, markers.stop))
+    counted = terms.that_count(
+        counts, reducer.method, terms.Given(frequencies), at_mean=bool(reducer.at_mean)
+    )
+    if weights is not None:
+        counted &= weights > 0
+        weights = np.ldexp(np.where(counted, weights, 0), rounding.weight_bits or 0)
+    return terms.Given(frequencies, weights, lifted=bool(reducer.lists or reducer.at_mean)), counted
+
+
+def _tested(context: JobContext, sides: Sequence[bytes]) -> bytes:
     """Raises unless these are the counts that the workers made, and the terms are rounded finely enough."""
-    cohort, counts, rounding = plan.a, np.frombuffer(packed, "<i4").reshape(-1, 4), plan.rounding
-    checksum = count_sums.checksum(cohort.digest, counts, np.arange(cohort.samples))
-    sound = plan.counts_checksum in (None, checksum) and bool((counts.sum(axis=1) == cohort.samples).all())
+    plan, rounding, reducer = context.plan, context.plan.rounding, context.plan.reducer
+    assert isinstance(reducer, GrmReducer)
+    context.marker_lists = marker_lists.unpack(context.packed_lists, reducer.described, plan.markers)
+    tables, checksums = [np.frombuffer(each, "<i4").reshape(-1, 4) for each in sides], []
+    sound = len(sides) == 1 + bool(reducer.between)
+    for cohort, counts in zip((plan.a, plan.b), tables, strict=False):
+        checksums.append(count_sums.checksum(cohort.digest, counts, np.arange(cohort.samples)))
+        sound &= bool((counts.sum(axis=1) == cohort.samples).all())
+    sound &= plan.counts_checksum in (None, count_sums.total(checksums))
+    counts = tables[0] + tables[1] if sides[1:] else tables[0]
     if rounding and rounding.mean_bits is not None:
         sound &= 2.0**-rounding.fraction_bits / 2 + 2.0**-rounding.mean_bits / 2 < MOST_ERROR
-    if rounding and isinstance(plan.reducer, GrmReducer):
+    if rounding and not (reducer.lists or reducer.at_mean):  # otherwise the checkers `require_divisors`
         varies = counts[:, :2].any(axis=1) & counts[:, 1:3].any(axis=1)
-        counted = varies.sum() if plan.reducer.method == "gcta" else plan.markers
-        sound &= bool(counted == (rounding.markers or plan.markers))
+        counted = varies.sum() if reducer.method == "gcta" else plan.markers
+        sound &= bool(counted == (rounding.markers or plan.markers)) and not rounding.divisors
     if not sound:
-        raise KinmulError(
-            f"the job's weights do not follow from the genotypes of cohort {cohort.id}; submit it again, "
-            "and tell the operator, since a coordinator's memory may be faulty"
-        )
+        raise _misplanned(plan)
+    return counts.tobytes() if sides[1:] else sides[0]
 
 
-async def _read(context: JobContext, digest: str, effort: Effort) -> bytes:
-    source, inputs = (await context.sides())[0], context.equipment.inputs
+def _misplanned(plan: Plan) -> KinmulError:
+    return KinmulError(
+        f"the job's weights do not follow from the genotypes of cohort {plan.a.id}; submit it again, "
+        "and tell the operator, since a coordinator's memory may be faulty"
+    )
+
+
+def require_divisors(context: JobContext, counts: bytes) -> NDArray[np.bool_]:
+    """Raises unless the plan's divisors are the check's own. Returns which markers count."""
+    reducer, rounding = context.plan.reducer, context.plan.rounding
+    assert isinstance(reducer, GrmReducer) and rounding
+    (lists, counted), groups = (
+        given(context, counts, range(context.plan.markers)),
+        context.marker_lists.groups,
+    )
+    wanted = []
+    for matrix in range(reducer.matrices):
+        own = counted if groups is None else counted & ((groups == matrix) ^ reducer.described.leave_out)
+        weight = float(own.sum()) if lists.weights is None else math.fsum(lists.weights[own])
+        variance = terms.mean_variance(counts, lists, own) if reducer.method == "vanraden" else 1
+        wanted.append(Divisor(int(own.sum()), weight, variance))
+    is_fine_enough = all(each.weight >= each.markers for each in wanted)
+    if not is_fine_enough or (rounding.divisors, rounding.markers) != (tuple(wanted), counted.sum()):
+        raise _misplanned(context.plan)
+    return counted
+
+
+async def _read(context: JobContext, side: int, digest: str, effort: Effort) -> bytes:
+    source, inputs = (await context.sides())[side], context.equipment.inputs
     try:
         return bytes(await inputs.whole(source, digest))
     except Corrupt:

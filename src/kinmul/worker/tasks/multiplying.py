@@ -8,10 +8,11 @@ from functools import cache, partial
 from kinmul.analyses import grm_screen
 from kinmul.arithmetic.coding import encode
 from kinmul.arithmetic.kernel import Residues, Rows, Stop, Terms
+from kinmul.arithmetic.kernel.gathering import Gathering
 from kinmul.arithmetic.kernel.pairs import suits_pairs
 from kinmul.planning import geometry
 from kinmul.planning.memory import crowded_bytes, product_bytes
-from kinmul.planning.plan import SAMPLED, SCREEN
+from kinmul.planning.plan import SAMPLED, SCREEN, Product
 from kinmul.protocol.replies import WHOLE, Piece, seal
 from kinmul.protocol.tasks import Multiply
 from kinmul.worker.inputs.rows import RowReader
@@ -134,7 +135,9 @@ async def _coded(
             def blocks(side: int, block: int, bands: Rectangle = bands) -> Rows:
                 return readers[side](geometry.block_rows(plan, side, bands[side], block))
 
-            more = _layers(context, task.point, blocks, len(markers), limbs, counts, effort.stop)
+            more: list[Residues] = []
+            for group, own in products.by_group(context, plan.products, counts, markers):
+                more += _layers(context, task.point, own, blocks, group, limbs, counts, effort.stop)
             sums[bands] = list(map(encode.add, sums[bands], more, primes)) if markers.start else more
             if markers.stop == plan.markers:
                 pieces.update(_pieces(context, task, bands, sums.pop(bands)))
@@ -155,13 +158,15 @@ async def _coded(
 def _layers(
     context: JobContext,
     point: int,
-    blocks: encode.BlockReader,
-    markers: int,
+    wanted: list[Product],
+    read: encode.BlockReader,
+    group: Gathering,
     limbs: list[Terms],
     counts: bytes,
     stop: Stop,
 ) -> list[Residues]:
-    plan, layers = context.plan, []
+    plan, markers, layers = context.plan, group.markers, []
+    blocks = cache(lambda side, block: group.rows(read(side, block)))
     if (first := plan.products[0]).limb == SAMPLED and context.drawn:
         primes = first.primes_from(plan.primes)
         return encode.reply_of_runs(plan.code, point, blocks, first.left, context.drawn.levels, primes, stop)
@@ -170,7 +175,7 @@ def _layers(
         both = [(each.left, each.right) for each in plan.products]
         own = [each.primes_from(plan.primes) for each in plan.products]
         return encode.replies_by_pairs(plan.code, point, blocks, both, own, markers, stop)
-    for product in plan.products:
+    for product in wanted:
         codings, primes = (product.left, product.right), product.primes_from(plan.primes)
         if product.limb is None:
             layers += encode.reply(plan.code, point, blocks, codings, primes, markers, stop)
@@ -178,7 +183,9 @@ def _layers(
             weights = grm_screen.weights(products.screen_of(context, counts))
             layers += encode.weighted_reply(plan.code, point, blocks, weights, primes, stop)
         else:
-            layers += encode.terms_reply(plan.code, point, blocks, limbs[product.limb], primes, stop)
+            layers += encode.terms_reply(
+                plan.code, point, blocks, group.terms(limbs[product.limb]), primes, stop
+            )
     return layers
 
 

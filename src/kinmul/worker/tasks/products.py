@@ -1,8 +1,9 @@
 """A job's products of two blocks as they are, and the markers' terms and weights that go into them."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from functools import partial
-from operator import iadd
+from itertools import groupby
+from operator import attrgetter, iadd
 
 import numpy as np
 
@@ -12,6 +13,7 @@ from kinmul.analyses.terms import unpack_counts
 from kinmul.arithmetic import kernel
 from kinmul.arithmetic.coding import encode
 from kinmul.arithmetic.kernel import Entries, Rows, Share, Stop, Terms
+from kinmul.arithmetic.kernel.gathering import Gathering
 from kinmul.arithmetic.kernel.pairs import products_by_pairs, suits_pairs
 from kinmul.planning.plan import SAMPLED, SCREEN, Product
 from kinmul.worker.resources.turns import Effort, Threads
@@ -70,26 +72,53 @@ def _of_blocks(
     if not context.plan.rounding and suits_pairs(left, right, len(markers), len(wanted)):
         codings = [(each.left, each.right) for each in wanted]
         return [*products_by_pairs(left, right, codings, len(markers), stop)]
-    limbs = limbs_of(context, counts, markers)
-    return [
-        encode.raw_product(left, right, (each.left, each.right), len(markers), stop)
-        if each.limb is None
-        else kernel.sum_terms(left, [right], [limbs[each.limb]], stop)
-        for each in wanted
-    ]
+    limbs, made = limbs_of(context, counts, markers), list[Entries]()
+    for group, own in by_group(context, wanted, counts, markers):
+        a, b = group.rows(left), group.rows(right)
+        made += [
+            encode.raw_product(a, b, (each.left, each.right), group.markers, stop)
+            if each.limb is None
+            else kernel.sum_terms(a, [b], [group.terms(limbs[each.limb])], stop)
+            for each in own
+        ]
+    return made
+
+
+def by_group(
+    context: JobContext, wanted: Sequence[Product], counts: bytes, markers: range
+) -> Iterator[tuple[Gathering, list[Product]]]:
+    """These products, in order, with those of these markers that they are over."""
+    reducer, lists = context.plan.reducer, context.marker_lists.at(slice(markers.start, markers.stop))
+    if not (isinstance(reducer, GrmReducer) and reducer.is_grouped):
+        yield Gathering(len(markers)), list(wanted)
+        return
+    counted = reducer.counted(unpack_counts(counts[16 * markers.start : 16 * markers.stop]), lists)
+    for group, own in groupby(wanted, attrgetter("group")):
+        chosen = counted if lists.groups is None else counted & (lists.groups == group)
+        yield Gathering(len(markers), np.flatnonzero(chosen)), list(own)
 
 
 def limbs_of(context: JobContext, counts: bytes, markers: range) -> list[Terms]:
     """The limbs of the reducer's terms, if it has any. They are quick to make, and large to keep."""
-    if not (isinstance(reducer := context.plan.reducer, GrmReducer) and context.plan.rounding):
+    reducer, rounding = context.plan.reducer, context.plan.rounding
+    if not (isinstance(reducer, GrmReducer) and rounding):
         return []
-    of_all = np.frombuffer(counts, "<i4").reshape(-1, 4)
-    variance = context.kept("the maker's variance", lambda: np.array(reducer.variance(of_all)))
-    terms = reducer.terms_of_some(of_all[markers.start : markers.stop].astype(np.int64), float(variance))
-    return context.plan.rounding.limbs(terms)
+    of_all, span = np.frombuffer(counts, "<i4").reshape(-1, 4), slice(markers.start, markers.stop)
+    variance = rounding.variance or context.kept(
+        "the maker's variance", lambda: np.array(reducer.variance(of_all))
+    )
+    own, lists, bits = of_all[span].astype(np.int64), context.marker_lists.at(span), rounding.weight_bits or 0
+    if lists.weights is not None:
+        lists = lists._replace(weights=lists.weights * reducer.counted(own, lists))
+    limbs = rounding.limbs(reducer.terms_of_some(own, float(variance), lists, bits))
+    if rounding.of_weights:
+        limbs[len(rounding.bounds) :] = rounding.of_weights.limbs(reducer.weight_terms(own, lists, bits))
+    return limbs
 
 
 def screen_of(context: JobContext, counts: bytes) -> grm_screen.Screen:
     reducer = context.plan.reducer
     assert isinstance(reducer, GrmReducer)
-    return context.kept("the maker's screen", lambda: reducer.screen(unpack_counts(counts)))
+    return context.kept(
+        "the maker's screen", lambda: reducer.screen(unpack_counts(counts), context.marker_lists)
+    )

@@ -7,8 +7,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.analyses.centring import Centring
+from kinmul.analyses.grm import GrmReducer
 from kinmul.analyses.interface import ExactTile, Reducer
 from kinmul.analyses.kinship import KinshipReducer
+from kinmul.analyses.terms import Rounding
 from kinmul.check import reductions
 from kinmul.errors import KinmulError
 
@@ -41,12 +43,10 @@ def _is_right(reducer: Reducer, exact: ExactTile, stored: NDArray[np.generic]) -
             minimum, reducer.within, reducer.newcomers, reducer.rounded_twice is True
         )
         return reductions.kinship(stored, tile, wanted, exact.counts, recounted)
-    if kind == "grm" and (rounding := exact.rounding):
-        bits = rounding.limb_bits, rounding.fraction_bits, rounding.mean_bits or rounding.fraction_bits
-        unscreened = exact.products[bool(rounding.screen) :]
-        tile = tile._replace(markers=rounding.markers or exact.markers, products=unscreened)
-        scale = reductions.Scale(len(rounding.bounds), *bits)
-        return reductions.relationships(stored, tile, minimum, scale, recounted)
+    if isinstance(reducer, GrmReducer):
+        tile = tile._replace(between=bool(reducer.between))
+    if isinstance(reducer, GrmReducer) and exact.rounding:
+        return _matrices_are_right(reducer, exact.rounding, tile, stored, recounted)
     if kind == "grm" and exact.centring:
         constants = _constants(exact.centring)
         return reductions.centred_relationships(stored, tile, minimum, constants, exact.totals)
@@ -55,6 +55,29 @@ def _is_right(reducer: Reducer, exact: ExactTile, stored: NDArray[np.generic]) -
     if kind == "pc-relate-grm" and recounted is not None:
         return reductions.adjusted_matrix(stored, tile, minimum or 0, recounted)
     raise ValueError(f"the check does not know what the reducer {kind!r} must store")
+
+
+def _matrices_are_right(
+    reducer: GrmReducer,
+    rounding: Rounding,
+    tile: reductions.Tile,
+    stored: NDArray[np.generic],
+    recounted: NDArray[np.integer] | None,
+) -> bool:
+    bits = rounding.limb_bits, rounding.fraction_bits, rounding.mean_bits or rounding.fraction_bits
+    weight_bits = rounding.of_weights.limb_bits if rounding.of_weights else 0
+    scale = reductions.Scale(len(rounding.bounds), *bits, bool(reducer.at_mean), None, weight_bits)
+    unscreened, count = tile.products[bool(rounding.screen) :], reducer.matrices
+    sums = reductions.by_matrix(unscreened, count, leave_out=reducer.described.leave_out)
+    for own, products, divisor in zip(
+        np.split(stored, count), sums, rounding.divisors or [None], strict=True
+    ):
+        tile = tile._replace(markers=rounding.markers or tile.markers, products=list(products))
+        if divisor and rounding.variance:
+            scale = scale._replace(weight=divisor.weight, factor=divisor.variance / rounding.variance)
+        if not reductions.relationships(own, tile, reducer.minimum, scale, recounted):
+            return False
+    return True
 
 
 def _constants(centring: Centring) -> tuple[int, int, int]:

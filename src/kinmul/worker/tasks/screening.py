@@ -144,7 +144,11 @@ async def _recount_matrix(
     for side, span in enumerate((tile.rows, tile.columns)):
         add_up = partial(grm_screen.sample_margins, table, bands[side])
         margins.append(await context.of_band("margins", side, span, partial(aside.run, effort, add_up)))
-    if (pairs := await aside.run(effort, partial(grm_screen.survivors, tile, margins))) is None:
+    if (
+        pairs := await aside.run(
+            effort, partial(grm_screen.survivors, tile, margins, between=bool(context.plan.counts_of_b))
+        )
+    ) is None:
         return None
     stop = products.stop_on(context, threads, effort)
     sums = await threads.run(effort, partial(grm_screen.recount, table, bands[0], bands[1], pairs, stop))

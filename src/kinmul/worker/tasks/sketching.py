@@ -8,7 +8,7 @@ comes from `kinmul.check`.
 import asyncio
 from collections.abc import AsyncIterator, Callable, Sequence
 from dataclasses import dataclass
-from functools import partial
+from functools import cache, partial
 from typing import NamedTuple
 
 import numpy as np
@@ -88,55 +88,73 @@ async def _unsampled(
     """The products over all markers. A screened tile has one of them, unless `completed`."""
     plan, each = context.plan, codings.EACH_GENOTYPE
     has_missing = plan.a.missing + plan.b.missing > 0
-    pairs = codings.required(plan.reducer.kind, has_missing=has_missing, centred=not plan.rounding)
-    if plan.screened and plan.reducer.kind == "kinship" and not completed:
+    reducer, rounding = plan.reducer, plan.rounding
+    if isinstance(reducer, GrmReducer) and reducer.at_mean and rounding:
+        has_missing = False  # such a call adds nothing to a sum of terms, and every pair has all markers
+    pairs = codings.required(reducer.kind, has_missing=has_missing, centred=not rounding)
+    if plan.screened and reducer.kind == "kinship" and not completed:
         pairs = pairs[:1]
     ordinary = [Required(((left,), (right,)), freivalds.expected) for left, right in pairs]
-    if not (isinstance(reducer := plan.reducer, GrmReducer) and (rounding := plan.rounding)):
+    if not (isinstance(reducer, GrmReducer) and rounding):
         return ordinary
     of_all = await marker_counts.fetch(context, effort)  # which tests `rounding.markers` too
     counts = of_all[16 * markers.start : 16 * markers.stop]
-    if has_missing and rounding.markers not in (None, plan.markers):
-        ones = terms.of_marker_count(counts, reducer.method)
-        ordinary = [Required((each, each), partial(terms.expected, terms=ones))]
+    given = cache(partial(marker_counts.given, context, counts, markers))
 
-    def expected(limb: int, left: Sketch, right: Sketch) -> list[int]:
+    def digits(limb: int) -> NDArray[np.int32]:
+        variance = rounding.variance
+        if plan.splits_markers and reducer.method == "vanraden" and not variance:
+            variance = float(
+                context.kept("the check's variance", lambda: np.array(terms.mean_variance(of_all)))
+            )
         digit = partial(terms.digit, place=limb, places=len(rounding.bounds), bits=rounding.limb_bits)
-        digits = partial(
-            terms.of_relationship,
-            counts,
-            reducer.method,
-            rounding.fraction_bits,
-            digit,
-            haploid=bool(reducer.haploid),
-        )
-        if not plan.splits_markers:
-            return terms.expected(left, right, context.kept(limb, digits))
-        if reducer.method != "vanraden":
-            return terms.expected(left, right, digits())
-        variance = context.kept("the check's variance", lambda: np.array(terms.mean_variance(of_all)))
-        return terms.expected(left, right, digits(float(variance)))
+        how = reducer.method, rounding.fraction_bits, digit, variance, given()[0]
+        return terms.of_relationship(counts, *how, haploid=bool(reducer.haploid))
 
-    def screened(left: Sketch, right: Sketch) -> list[int]:
-        return terms.expected(left, right, matrix.product_terms(_summands(context, counts)))
+    def of_terms(limb: int) -> NDArray[np.int32]:
+        return digits(limb) if plan.splits_markers else context.kept(limb, partial(digits, limb))
 
-    limbs = [Required((each, each), partial(expected, limb)) for limb in range(len(rounding.bounds))]
+    def of_weights(limb: int) -> NDArray[np.int32]:
+        weights, own = given()[0].weights, rounding.of_weights
+        assert weights is not None and own
+        whole = np.rint(np.ldexp(weights, rounding.fraction_bits)).astype(np.int64)
+        return terms.of_each_call(terms.digit(whole, place=limb, places=len(own.bounds), bits=own.limb_bits))
+
+    def over(make: Callable[[], NDArray[np.int32]], group: int | None = None) -> Required:
+        def expected(left: Sketch, right: Sketch) -> list[int]:
+            if reducer.lists or reducer.at_mean:
+                context.kept("the check's divisors", partial(marker_counts.require_divisors, context, of_all))
+            if (groups := context.marker_lists.groups) is None:
+                return terms.expected(left, right, make())
+            return terms.expected_among(left, right, make(), groups[markers.start : markers.stop] == group)
+
+        return Required((each, each), expected)
+
+    sums = [partial(of_terms, limb) for limb in range(len(rounding.bounds))]
+    if has_missing and reducer.described.weights:
+        assert rounding.of_weights
+        sums += [partial(of_weights, limb) for limb in range(len(rounding.of_weights.bounds))]
+    if has_missing and (reducer.is_grouped or rounding.markers not in (None, plan.markers)):
+        sums, ordinary = [*sums, partial(lambda: terms.of_each_call(given()[1]))], []
+    makers = list(map(cache, sums)) if reducer.matrices > 1 else sums
+    wanted = [over(make, group) for group in range(reducer.matrices) for make in makers] + ordinary
     if plan.screened:
-        return [Required((each, each), screened), *(limbs + ordinary if completed else [])]
-    return limbs + ordinary
+        return [
+            over(lambda: matrix.product_terms(_summands(context, counts))),
+            *(wanted if completed else []),
+        ]
+    return wanted
 
 
 def _summands(context: JobContext, counts: bytes) -> matrix.Summands:
     reducer, rounding = context.plan.reducer, context.plan.rounding
     assert isinstance(reducer, GrmReducer) and rounding and reducer.minimum
-    make = partial(
-        matrix.summands,
-        counts,
-        reducer.method,
-        rounding.fraction_bits,
-        reducer.minimum,
-        haploid=bool(reducer.haploid),
-    )
+    how = reducer.method, rounding.fraction_bits, reducer.minimum
+
+    def make() -> matrix.Summands:
+        given, _ = marker_counts.given(context, counts, range(context.plan.markers))
+        return matrix.summands(counts, *how, given, haploid=bool(reducer.haploid))
+
     return context.kept("the check's screen", make)
 
 
@@ -254,7 +272,9 @@ async def recount(
             )
             for side, span in enumerate(spans)
         ]
-        screen = partial(matrix.candidates, entries, allowed, diagonal=spans[0] == spans[1])
+        screen = partial(
+            matrix.candidates, entries, allowed, diagonal=spans[0] == spans[1] and not plan.counts_of_b
+        )
         count = partial(matrix.recount, table)
     else:
         [product] = await _unsampled(context, effort, range(plan.markers))
