@@ -135,7 +135,8 @@ def _failover(config: Config) -> Iterator[str]:
         return
     nodes = config.nodes_of("ledger")
     standbys = {node.name: standby for node in nodes if (standby := positions.standby(config, node))}
-    if promotion.is_quorum(standbys.values(), len(nodes)):
+    can_confirm = len(standbys) > len(nodes) // 2  # two of four could elect, but then commit nothing
+    if can_confirm and promotion.is_quorum(standbys.values(), len(nodes)):
         return
     if suspects := [name for name, standby in standbys.items() if standby.suspect]:
         reason = f"{_some(suspects)} must first catch up after a restart"

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from kinmul.config import Config, Node
 from kinmul.ledger.replicas import positions
 from tests.ops.ledgers import Ledgers, configuration, running, until
+from tests.ops.postgres_ha.test_restarted_standby import warnings
 
 
 def grow(ledgers: Ledgers, four: Config) -> None:
@@ -60,6 +61,7 @@ def test_three_go_on_after_a_power_cut(ledgers: Ledgers, dead: str) -> None:
         bring_back_all_but(ledgers, primary if dead == "the primary" else standby)
         ledgers.write(5)
     assert not ledgers.lost()
+    until("the doctor's warning", lambda: "only 2 of 3 standbys answer" in warnings(ledgers))
 
 
 def test_they_lose_nothing_if_one_of_them_is_old_and_another_had_been_cut_off(ledgers: Ledgers) -> None:
