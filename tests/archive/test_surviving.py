@@ -10,6 +10,7 @@ import pytest
 
 import kinmul
 from kinmul.config import MIB
+from kinmul.store.permits import FOLDER
 from tests import logs, matrices
 from tests.archive.support import (
     A,
@@ -137,6 +138,11 @@ def has_started(node: Node) -> bool:
         return probe.connect_ex(("127.0.0.1", node.ports[0])) == 0
 
 
+def has_a_permit(tile_file: Path) -> bool:
+    """A worker asks for it beside its work. Without one, the tile stays on its disk while no gateway runs."""
+    return not tile_file.exists() or (tile_file.parents[1] / FOLDER / f"tables.{tile_file.name}").exists()
+
+
 def test_workers_that_are_stopped_archive_their_tiles_first(tmp_path):
     """Also if kinmul has been upgraded under them (R31)."""
     installed = shutil.copytree(
@@ -147,6 +153,7 @@ def test_workers_that_are_stopped_archive_their_tiles_first(tmp_path):
         [coordinator] = cluster.role("coordinator")
         with store_down(cluster):
             job = done_but_unarchived(cluster, *cohorts)
+            wait_until(lambda: all(map(has_a_permit, tile_files(*cluster.workers, job=job))), "the permits")
             coordinator.kill()
             for node in cluster.workers:  # so that no attempt is left that could archive them
                 node.restart({"PYTHONPATH": str(tmp_path)})

@@ -180,6 +180,7 @@ def _holds_no_secret_of_the_service(config, folder, ray_nodes):
     texts += [file.read_text(errors="replace") for file in [*files, folder / "cluster.pool.toml"]]
     assert any(config.secrets.ray_token in text for text in texts)
     keys = [pem.splitlines()[2] for pem in (config.tls.authority_key, config.tls.key)]
+    keys += [config.secrets.store_secret_key, config.secrets.ceph_key]
     for secret in config.secrets.admin_token, config.secrets.ledger_password, *keys:
         assert not any(secret in text for text in texts)
 

@@ -219,6 +219,33 @@ async def test_a_node_archives_its_last_tiles_with_saved_permits_which_are_renew
     assert await store.get(tiles[1][0]) == tiles[1][1]
 
 
+@pytest.mark.parametrize("by", ["the worker", "its node"])
+async def test_tiles_that_were_made_after_the_last_gateway_had_gone_hold_up_no_others(stores, tmp_path, by):
+    store, files = Store(stores.config), TileFiles(tmp_path / "tiles", 1 << 20)
+    permitted_tiles, later = (
+        dict(tile() for _ in range(4)),
+        dict(tile() for _ in range(5 * archiving.AT_ONCE)),
+    )
+    await store.put(keys.LEDGERS + permitted.LEDGER, b"?")
+    async with gateway(stores.config, "tables/job") as served:
+        await served.worker(tmp_path).permits.save({key: len(data) for key, data in permitted_tiles.items()})
+    for data in (later | permitted_tiles).values():
+        await files.put("job", digest(data), data)
+    async with contextlib.aclosing((worker := served.worker(tmp_path)).permits):
+        leaving = asyncio.create_task(
+            Copier(files, worker).copy_all(600)
+            if by == "the worker"
+            else last_tiles.archive(
+                served.pool, [tmp_path / "tiles"], until=time.monotonic() + 600, stalled_s=600
+            )
+        )
+        async with asyncio.timeout(60):
+            while permitted_tiles.keys() - set(await store.keys("tables/job/")):
+                await asyncio.sleep(0.05)
+        leaving.cancel()
+        await asyncio.wait([leaving])
+
+
 async def test_the_tile_of_a_deleted_table_is_not_written_late(stores, tmp_path):
     files, (key, data) = TileFiles(tmp_path / "tiles", 1 << 20), tile("deleted")
     await files.put("deleted", digest(data), data)

@@ -37,7 +37,7 @@ from kinmul.store.signatures import Signer
 LIFE_S = 86_400  # for so long after the last gateway has stopped, a worker that leaves can archive its tiles
 LIVE_S = 5.0  # for which a table or cohort is taken to be there still
 TRUSTED_S = 60.0  # for which an operator's store is taken to behave as it did
-WRITES_AT_ONCE, LARGEST = 8, GIB
+WRITES_AT_ONCE, LARGEST = 8, GIB  # that pass through this process
 
 _DATA = re.compile(r"(cohorts|tables)/[\w-]+/(\d/)?[0-9a-f]{64}", re.ASCII)
 _OTHER = re.compile(rf"{keys.OWN_MARKER}|{PROBE}|{keys.PROBES}[0-9a-f]{{16}}")
@@ -66,7 +66,7 @@ class Grantor:
 
     async def _sign(self, request: web.Request) -> http.Reply:
         config, wanted = self._config, msgspec.msgpack.decode(await request.read(), type=Wanted)
-        writable = await self._writable([key for key, size in wanted.sizes.items() if 0 < size <= LARGEST])
+        writable = await self._writable([key for key, size in wanted.sizes.items() if size > 0])
         direct = bool(writable) and await self._may_sign_writes()
         await credentials.ready(config)
         signers = {url: Signer(config, url, LIFE_S) for url in config.store_urls if url in wanted.endpoints}

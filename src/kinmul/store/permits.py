@@ -81,6 +81,10 @@ class Permits:
         except (OSError, msgspec.DecodeError) as error:
             raise Unavailable(f"no gateway answers, and the saved permit cannot be read: {error}") from error
 
+    def lacks(self, key: str) -> bool:
+        """Whether none is saved, so that the object has to wait for a gateway."""
+        return key not in self._saved
+
     async def save(self, sizes: Mapping[str, int]) -> None:
         """Has the folder hold current permits for all that it takes to archive these objects, and no more."""
         wanted = {OWN_MARKER: 0, PROBE: 1, **sizes}

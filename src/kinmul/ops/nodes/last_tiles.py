@@ -36,6 +36,9 @@ async def archive(config: Config, folders: Sequence[Path], *, until: float, stal
     held = [TileFiles(folder, config.worker.tile_bytes) for folder in folders]
     copiers = {files: Copier(files, store) for files in held}
     tiles = [(copiers[files], job, digest) for files in held for job, digest in files.unarchived()]
+    tiles.sort(
+        key=lambda tile: store.permits.lacks(keys.table_tile(*tile[1:]))
+    )  # those would hold up the rest
     waiting, archived = iter(tiles), 0
 
     def patience_s() -> float:

@@ -9,8 +9,9 @@ from kinmul.errors import Corrupt, KinmulError, Refused
 from kinmul.integrity import claims
 from kinmul.protocol.tiles import Copied, Copy
 from kinmul.store import keys
-from kinmul.store.client import Store, again_if_changed
+from kinmul.store.client import again_if_changed
 from kinmul.store.permits import NotPermitted, Permits
+from kinmul.store.signed import SignedStore
 from kinmul.worker.inputs.cache import Recent
 from kinmul.worker.segments.tile_files import TileFiles
 
@@ -38,7 +39,7 @@ class Copier:
     """Copies each segment once, however often it is asked for."""
 
     def __init__(
-        self, files: TileFiles, store: Store, in_demand: Callable[[str], bool] = lambda _: False
+        self, files: TileFiles, store: SignedStore, in_demand: Callable[[str], bool] = lambda _: False
     ) -> None:
         """`in_demand` tells whether another job than the one named needs this worker's link and cores."""
         self._files, self._store, self._in_demand = files, store, in_demand
@@ -70,7 +71,7 @@ class Copier:
     async def copy_all(self, seconds: float) -> bool:
         """Works for so long at most. True if it has made progress and there is more to do."""
         before = self._files.unarchived()
-        waiting = iter(before)
+        waiting = iter(sorted(before, key=lambda each: self._store.permits.lacks(keys.table_tile(*each))))
 
         async def stream() -> None:
             with contextlib.suppress(KinmulError):
