@@ -324,7 +324,9 @@ def test_an_impostor_at_a_dead_gateways_port_hears_no_genotypes(cluster, client,
     finally:
         dead.restart()
     assert any(each.startswith(b"HEAD ") for each in heard)
-    for each in heard:  # a slow client also probes whether the gateway is frozen
+    # A worker that wants a permit begins a TLS handshake (22), and ends it with an alert (21).
+    for each in [each for each in heard if each[0] not in (21, 22)]:
+        # A slow client also probes whether the gateway is frozen.
         head, end, body = each.partition(b"\r\n\r\n")
         assert head.startswith((b"HEAD ", b"GET /healthz HTTP/1.1\r\n")) and end and not body, each[:200]
         assert b"authorization" not in head.lower()
