@@ -94,10 +94,12 @@ def recorded(steps: Sequence[Step]) -> Declaration | None:
     return Declaration(autosomes, is_haploid(steps)) if autosomes else None
 
 
-def agreed(name: str, own: Declaration | None, chr_set: int | None) -> Declaration | None:
+def agreed(
+    name: str, own: Declaration | None, chr_set: int | None, *, may_differ: bool
+) -> Declaration | None:
     """Returns the species that a cohort declares itself or by --chr-set. Refuses if the two differ."""
     given = Declaration(abs(int(chr_set)), haploid=chr_set < 0) if chr_set else None
-    if own and given and own != given:
+    if own and given and own != given and not may_differ:
         raise Refused("bad-input", f"{name} was declared to have {own}, and --chr-set says {given}")
     return own or given
 

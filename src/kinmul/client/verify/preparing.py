@@ -183,7 +183,9 @@ class _Replay:
                 if step.counts.get(_DROPS[option]):
                     self._values[option].add(None)
         if any(record.sides):  # had -1 been a genotype, a step would say so
-            given = replace(given, minus_one=given.minus_one or "missing")
+            given = replace(
+                given, minus_one=given.minus_one or "missing", chr_set_is_recorded=not given.chr_set
+            )
         unset: Options = dict.fromkeys((*_DROPS, "absent")) | {"align": False, "autosomes": False}
         self._base = replace(given, **unset, **(_ACCEPTED if any(record.sides) else {}))
 

@@ -116,6 +116,8 @@ class Reading:
     autosomes_if_known: bool = False
     # `read_inputs` sets the next three. X, Y and MT stay until --mind has counted them, as in plink2.
     autosomes_later: bool = False
+    # `chr_set` comes from a result's record, so a file's own declaration goes first. `verify` sets it.
+    chr_set_is_recorded: bool = False
     # --mind or --geno will follow, so missing calls may go without a refusal.
     filtered_later: bool = False
     # Chromosomes and positions that --extract keeps too, since the other cohort has a listed name there.

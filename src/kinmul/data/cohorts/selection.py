@@ -62,7 +62,9 @@ class Chosen(NamedTuple):
 
 def read_panels(paths: Sequence[Path], name: str, reading: Reading) -> Chosen:
     """Reads the chosen samples and markers of one cohort's files."""
-    declared = species.agreed(name, species.declared_by_all(paths), reading.chr_set)
+    declared = species.agreed(
+        name, species.declared_by_all(paths), reading.chr_set, may_differ=reading.chr_set_is_recorded
+    )
     selection = Selection(reading, declared.autosomes if declared else None)
     first = open_panel(paths[0], reading)
     survey = Survey(len(first.samples), paths[0].name)

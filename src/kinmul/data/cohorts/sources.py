@@ -157,7 +157,7 @@ def _select(source: Source, reading: Reading) -> Source:
         return source
     refuse_unstored_sids(source, reading := read_lists(reading))
     recorded = species.recorded(source.steps)
-    declared = species.agreed(source.name, recorded, reading.chr_set)
+    declared = species.agreed(source.name, recorded, reading.chr_set, may_differ=reading.chr_set_is_recorded)
     if declared and not recorded:
         source = source.noting(declared.steps(source.samples, source.markers))
     labels = source.labels.with_history(source.steps)
