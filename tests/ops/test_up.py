@@ -69,6 +69,9 @@ def test_every_node_listens_on_its_own_ports_and_on_loopback_only(cluster):
         lists = of_those_left(lambda process: process.net_connections("inet"), node.processes())
         sockets = [one for held in lists for one in held]
         addresses = [one.laddr for one in sockets if one.status == "LISTEN"]
+        if node.role == "ledger":  # it has a Unix socket instead
+            assert not addresses
+            continue
         assert node.ports[0] in [address.port for address in addresses], node.name
         assert {address.port for address in addresses} <= set(node.ports), node.name
         assert {address.ip.removeprefix("::ffff:") for address in addresses} == {"127.0.0.1"}, node.name
