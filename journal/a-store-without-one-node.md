@@ -30,6 +30,10 @@ We had hoped to delete seals and pairs. Seals are still what lets one node resta
 
 `tests/store/test_every_cut.py` runs the real rules on every history of departures, returns, peerings, writes and a copied disk. After each it cuts the power, with every choice of a dead node. It was written before the supervisor was changed. It finds a loss if any one of these is left out: the mark, the OSDs' maps, the note, or the testimony.
 
+## What it costs
+
+A serving node writes one small file whenever the map changes. After a power cut the nodes give the silent one 5 s. If it has a monitor, each then lists its whole disk to find the marks. That took 3.8 and 4.4 s for 86,000 small objects in the page cache, of which about 1.6 s is fixed. So expect half a minute for each million objects on a node, and more from a cold disk. Listing only the mark's own placement group would divide that by 24 or more, and was not built. [The times of a whole cluster](four-ledgers.md#how-soon-the-service-returns) are of a store that was nearly empty.
+
 ## What cannot be had
 
 **A second node that was away.** With four or more nodes, take two histories. In both, A leaves and the power fails later. In the first, nothing is written to the group of A, B and X meanwhile. In the second, something is, and B returns on a copy from just before that write. If the marks lie in other groups, the disks outside X differ only in the index, which may be on B and X too. So the store waits. This covers a power cut in which one machine fails some seconds before the rest, and one that meets a node's erasure.

@@ -4,6 +4,30 @@
 
 Let N nodes confirm a commit on W disks, and elect with R votes. One old disk demands W + R ≥ N + 2. One dead machine demands that neither is above N − 1. So N is at least 4, with W = R = 3. The rules in `promotion.py` gave those numbers already, but nobody had run four nodes.
 
+## What the second acknowledgement costs
+
+`benchmarks/acknowledgements.py`, four runs of each in turn, on a quiet machine of 32 cores. All nodes share its disk, so the fourth also competes for that. On separate machines a commit waits for the second of three standbys in place of the first of two. That was not measured.
+
+| | three nodes | four nodes |
+| --- | --- | --- |
+| one client's commit, median | 1.08 to 1.14 ms | 1.16 to 1.35 ms |
+| its 99th percentile | 3.4 to 3.9 ms | 4.2 to 4.4 ms |
+| commits a second, of 16 clients | 2,040 to 2,380 | 1,880 to 2,040 |
+
+So a commit takes about 0.17 ms longer, or 15%. Four nodes outlive no more simultaneous faults than three: with two away, both stop. And with one standby dead, every commit waits for the slower of the two that are left.
+
+## How soon the service returns
+
+`tests/history/test_power_cut.py` has four ledgers, four store nodes and all other roles under load. It stops every process at one moment, kills them, and starts all but one machine's. Unsynced writes survive that, so it shows the rules and not the syncs. The host was shared, at a load of 60 to 85 on 32 cores.
+
+| the dead machine held | seconds until a job was accepted |
+| --- | --- |
+| a ledger, etcd, a head, and a store node with a monitor | 35 |
+| a ledger, etcd, a coordinator, and a store node with a monitor | 30 |
+| a ledger, a coordinator, and a store node without a monitor | 16 |
+
+Each is one run. A machine's own boot comes on top, and so does [the search of a large store's disks](a-store-without-one-node.md#what-it-costs). Ten random schedules of `test_random_faults.py`, run once on four nodes, lost no commit.
+
 ## etcd stays at three
 
 Four etcd nodes outlive one fault, as three do, and a new cluster would need three founders in place of two. The ledger's safety rests on nothing in etcd, so it needs no fourth vote against an old disk. Three also means that growing the ledger does not touch etcd.
@@ -32,5 +56,7 @@ Our first guess was that the fourth need only wait for a primary that lists it. 
 | a node with the shorter list may be elected | | yes, after 623,096 |
 
 The first model did not end in eight minutes. Restarting a node in the same step in which it goes down made it small enough.
+
+The history test plays the manual's steps under load. While the ledgers restarted, no job was done for up to 25 s on the busy host. We also played them once on three nodes that 5be2bace had made and was running: an upgrade, the growth and a power cut lost none of 747 commits.
 
 The price: the last of four nodes has no vote on a brand-new disk. That matters only beside a second fault.
