@@ -278,13 +278,19 @@ POLICIES = {
     "parity": ("policies/products.py", "self._deal_parity(group)", "pass", "every_parity"),
     "no parity if a repeat ends sooner": (
         "job.py",
-        "costs.parity_pays(plan, timing)",
-        "True",
+        "costs.parity_pays(plan, timing, typical.threads)",
+        "plan.needed > 1",
         "test_last_wave.py -k hardly_more_cpu",
+    ),
+    "parity in long jobs": (
+        "../planning/costs.py",
+        " or is_negligible)",
+        ")",
+        "test_last_wave.py -k hundredths",
     ),
     "parity if it ends sooner": (
         "job.py",
-        "costs.parity_pays(plan, timing)",
+        "costs.parity_pays(plan, timing, typical.threads)",
         "False",
         "test_last_wave.py -k parity_only_if",
     ),
@@ -325,6 +331,13 @@ POLICIES = {
         "self._lateness.give_up_on_all(state.by_name[name])",
         "pass",
         "however_many",
+    ),
+    "idle workers allow more haste": ("job.py", " or state.idle_outsider():", ":", "fall_silent"),
+    "silence counts only near the end": (
+        "job.py",
+        "self.remaining_s < HURRY_S",
+        "True",
+        "answer_late",
     ),
     "idle workers replace the silent": (
         "job.py",

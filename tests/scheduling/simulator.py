@@ -164,7 +164,7 @@ class World:
     def __init__(self, seed, verbose=False, choose_plan=any_plan):
         self.draw = draw = random.Random(seed)
         self.verbose = verbose
-        self.always_parity = seed % 2 == 1  # otherwise only named codes and tiny jobs would have any
+        self.odd = seed % 2 == 1
         self.now = 0.0
         self.events, self.count = [], itertools.count()
         self.plan = choose_plan(draw)
@@ -309,7 +309,8 @@ class World:
             health=self.health,
             lost=sorted({each for tile, each in self.segments.items() if tile not in self.committed}),
         )
-        job.state.with_parity |= self.always_parity
+        if self.odd and self.plan.systematic and self.plan.scheme == "polynomial":
+            job.state.with_parity = self.plan.workers > self.plan.needed  # as if its code had been named
         self.owners.append(Owner(job, {name: worker.life for name, worker in self.workers.items()}))
 
     def lose_segments(self):

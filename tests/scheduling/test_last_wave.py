@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from kinmul.analyses.kinship import KinshipReducer
 from kinmul.planning import costs, planner
 from kinmul.planning.plan import Request
+from kinmul.protocol.tasks import Multiply
 from tests.scheduling.examples import cohort, pool
 from tests.scheduling.timed import LATENCY_S, Timed
 
@@ -126,6 +127,14 @@ def test_a_job_has_parity_only_if_that_ends_before_a_repeat(samples, pays):
     assert mean_seconds_if_struck(job, whole_machine=True) < mean_seconds_if_struck(
         otherwise, whole_machine=True
     )
+
+
+@pytest.mark.parametrize("size", [(24, 1, 32_000), (6, 5, 36_000)])
+def test_a_long_job_has_parity_at_under_three_hundredths_of_its_cpu(size):
+    coded, plain = (planned_job(*size, "polynomial")() for _ in range(2))
+    plain.job.state.with_parity = False
+    assert coded.run() < 1.01 * plain.run()
+    assert any(task.point >= 4 for task in coded.begun(Multiply)) and coded.cpu_s < 1.03 * plain.cpu_s
 
 
 def test_without_the_code_the_last_wave_does_need_a_timeout():

@@ -13,7 +13,7 @@ from kinmul.planning import planner
 from kinmul.planning.memory import LARGEST_SEGMENT
 from kinmul.planning.plan import Request
 from kinmul.protocol.tasks import Check, Decode, Multiply
-from kinmul.scheduling.events import Outranked, WorkerDown, WorkerUp
+from kinmul.scheduling.events import Outranked, WorkerDown, WorkerSilent, WorkerUp
 from kinmul.scheduling.policies.lateness import Pace
 from tests.scheduling.examples import cohort, pool
 from tests.scheduling.timed import Timed, Worker
@@ -419,6 +419,14 @@ def test_silent_workers_are_passed_at_once_however_many_they_are():
     for group in world.groups:
         group[0].stalled_at = group[4].stalled_at = 0.05
     assert rounds(world) < 5
+
+
+def test_a_job_with_seconds_to_go_repeats_nothing_for_workers_that_answer_late():
+    """Workers do that while they fetch their first inputs, and repeats would give them more to fetch."""
+    world = job(60)
+    for turn, name in enumerate(world.workers):
+        world.at(0.2 + 0.1 * turn, lambda name: world.inbox.append(WorkerSilent(name)), name)
+    assert 4 < world.run() < 10 and not repeats(world)
 
 
 def test_a_wide_codes_decoders_are_given_time_to_connect():

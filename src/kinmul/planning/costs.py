@@ -45,6 +45,7 @@ COLD_FETCHES = 2.0  # what a cold job loses, in the time that a spare's rows tak
 SLOWEST_SPARE = 3
 REPEATED = 2.0  # products' time, to notice that one is late and to make it elsewhere
 PARITY_DEARER = 1.6  # than its relative price: a raw product has its discount, and needs no decoding
+PARITY_SHARE = 0.03  # of a job's CPU, that parity may take beside repeats (journal/the-code-comes-free.md)
 # A batch is late at half as long again as it should take, and is then made from its start. So at a fifth of
 # the time that is left, its second try ends in good time.
 BATCH_SHARE = 5
@@ -208,14 +209,12 @@ def spare_slowness(plan: Plan, times: Timing) -> float:
     return 1 if outruns_spares(plan, times) else 1 / max(1 - _checking(plan, times), 1 / SLOWEST_SPARE)
 
 
-def parity_pays(plan: Plan, times: Timing) -> bool:
-    """Whether a grid's parity is made and decoded before a repeat, which is cheaper, could be ordered.
-
-    A code that the user named always has its parity. See journal/the-code-comes-free.md.
-    """
+def parity_pays(plan: Plan, times: Timing, threads: int) -> bool:
+    """Whether the code is named, or parity is decoded before a repeat could be ordered, or is negligible."""
+    spares = (plan.workers - plan.needed) * (plan.scheme == "polynomial")
     parity_s = plan.relative_price(plan.needed) * PARITY_DEARER * (times.product_s - TASK_S)
-    has_parity = plan.scheme == "polynomial" and plan.workers > plan.needed
-    return has_parity and (plan.pinned or parity_s + times.check_s < ROUND_TRIP_S)
+    is_negligible = 2 * spares * threads * plan.groups < PARITY_SHARE * tile_count(plan)  # for two rounds
+    return spares > 0 and (plan.pinned or parity_s + times.check_s < ROUND_TRIP_S or is_negligible)
 
 
 def outruns_spares(plan: Plan, times: Timing) -> bool:
@@ -289,7 +288,7 @@ def predict(plan: Plan, capacity: Capacity, *, discounted: bool = False) -> Fore
     cold_s = seconds + COLD_FETCHES * fetched / capacity.link_bytes_s
     effort = tiles * (times.product_s + times.check_s) * capacity.core_rate
     stall = REPEATED
-    if parity_pays(plan, times) and waves * threads >= stripes:  # the spares have only parity
+    if parity_pays(plan, times, threads) and waves * threads >= stripes:  # the spares have only parity
         stall = min(stall, max(0, plan.relative_price(plan.needed) * PARITY_DEARER - waves))
     return Forecast(seconds, cpu_s, int(moved), table_bytes, work, cold_s, effort, stall * times.product_s)
 

@@ -46,7 +46,8 @@ from kinmul.scheduling.state import DEEPEST_QUEUE, JobState, Run, RunState, Slot
 REPORT_SHARE, LONGEST_REPORT_DELAY_S = 0.12, 1.0
 LONGEST_BATCH_S = 2.0  # about what a lost task costs
 OWNER_SHARE = 0.1  # of its core, that a long job should leave its owner to need. It has other jobs too
-HURRY_S = 10.0  # a job with more time left can wait to hear whether a silent worker is down
+# A job with more time left waits to hear whether a silent worker is down. The second is beside idle workers.
+HURRY_S, HURRY_IF_IDLE_S = 1.0, 10.0
 
 
 class JobScheduler:
@@ -81,7 +82,7 @@ class JobScheduler:
         timing = costs.timing(plan, live)
         self._product_s, state.spare_slowness = timing.product_s, costs.spare_slowness(plan, timing)
         state.all_check = costs.outruns_spares(plan, timing)
-        state.with_parity = costs.parity_pays(plan, timing)
+        state.with_parity = plan.systematic and costs.parity_pays(plan, timing, typical.threads)
         self._lateness = Lateness(state, 2 * timing.product_s, 2 * timing.check_s, 2 * timing.first_fetch_s)
         longest_s = max(LONGEST_BATCH_S, costs.shortest_batch_s(plan) / OWNER_SHARE)
         most = min(largest_batch(plan, typical), typical.threads * max(1, int(longest_s / timing.product_s)))
@@ -117,9 +118,11 @@ class JobScheduler:
                     self._see(workers, machines)
                 case Outranked(ahead_s):
                     self._lateness.allow_for(ahead_s)
-                case WorkerSilent(name) if self.remaining_s < HURRY_S:
-                    self._lateness.give_up_on_all(state.by_name[name])
-                    self._groups.relieve(state.by_name[name])
+                case WorkerSilent(name) if self.remaining_s < HURRY_IF_IDLE_S:
+                    # It may only be busy. Repeats would then make its colleagues silent too.
+                    if self.remaining_s < HURRY_S or state.idle_outsider():
+                        self._lateness.give_up_on_all(state.by_name[name])
+                        self._groups.relieve(state.by_name[name])
                 case WorkerDown(name, for_good):
                     self._worker_down(state.by_name[name], for_good)
                 case WorkerUp(name) if state.by_name[name].state is SlotState.DOWN:

@@ -242,7 +242,6 @@ class Group:
 
     members: list[Slot | None]
     queues: list[deque[Stripe]]
-    parity: dict[int, deque[Stripe]] = field(default_factory=dict)  # likewise, for idle time
     dealt: dict[Stripe, None] = field(default_factory=dict)  # at some point. It may still list verified ones
     threads: int = 1  # of its middling member, for which its batches are cut
     pace: float = 1  # that member's power

@@ -172,7 +172,7 @@ def _of_products(plan: Plan) -> list[str]:
         primes = " and ".join(f"{prime:,}" for prime in plan.primes)
         how = (
             f"exactly with a polynomial code (Yu, Maddah-Ali and Avestimehr 2017) of {plan.p} x {plan.q} "
-            f"blocks modulo {primes}"
+            f"blocks modulo {primes}{', whose coded blocks at most replace late ones' * plan.systematic}"
         )
     return [
         plan.reducer.describe_missing_calls() if plan.a.missing or plan.b.missing else _NO_MISSING_CALLS,

@@ -59,11 +59,8 @@ class Products:
             stripe.group = group
             for point in self._points_wanted(stripe):
                 group.queues[point].append(stripe)
-        if plan.systematic and spare_points:
-            self._plan_parity(group, [stripe for stripe in last_wave if not stripe.replies])
-        else:
-            for point in spare_points:
-                group.queues[point] += last_wave
+        for point in () if plan.systematic else spare_points:
+            group.queues[point] += last_wave
         state.underfilled.update(dict.fromkeys(group.present()))
 
     def deal(self) -> None:
@@ -161,21 +158,15 @@ class Products:
         depth = min(DEEPEST_QUEUE, 1 + (self.depth - 1) * slot.speed)
         return queued < depth * slot.threads and slot.takes_work(self._state.now)
 
-    def _plan_parity(self, group: Group, last_wave: list[Stripe]) -> None:
-        """Parity makes up for one reply only together with all the others, even those that are no tile."""
-        for run in [run for slot in group.present() for run in slot.products.values() if run.in_idle_time]:
-            self._state.drop(run)
-        for point in range(self._plan.workers):
-            queue = deque(each for each in reversed(last_wave) if point not in self._points_wanted(each))
-            queue.rotate(self._plan.needed - point)  # spares begin apart: one straggler is likelier than two
-            group.parity[point] = queue
-
     def _deal_parity(self, group: Group) -> None:
-        for point in list(group.parity):
-            if (slot := group.members[point]) and slot.takes_work(self._state.now):
-                for turn, stripe in enumerate(group.parity.pop(point)):
-                    if stripe.tiles and point not in stripe.replies and self._state.has_room_to_repeat(slot):
-                        self._issue(slot, stripe, point, IDLE_TIME + turn)
+        """Parity makes up for one reply only together with all the others, even those that are no tile."""
+        last_wave = [each for each in reversed(group.dealt) if each.last_wave and each.group is group]
+        for point, slot in enumerate(group.members):
+            queue = deque(each for each in last_wave if each.tiles and point not in each.replies)
+            queue.rotate(self._plan.needed - point)  # spares begin apart: one straggler is likelier than two
+            for turn, stripe in enumerate(queue):
+                if slot and slot.takes_work(self._state.now) and self._state.has_room_to_repeat(slot):
+                    self._issue(slot, stripe, point, IDLE_TIME + turn)
 
     def _may_open(self, group: Group) -> bool:
         """A textbook code begins no stripe while a lost reply waits for a thread.
