@@ -240,3 +240,31 @@ def test_whatever_shows_a_result_says_if_it_has_only_the_new_pairs(client, env, 
     assert "only new pairs" in run(env, "jobs", "--limit", 1).stdout
     keep = "--unrelated", tmp_path / "keep.txt"
     assert "only the new pairs" in run(env, "fetch", job.id, "--out", out, *keep, status=1).stderr
+
+
+def test_matrices_with_marker_lists_are_repaired_to_the_bit_also_for_a_job_that_reused_them(
+    cluster, client, calls
+):
+    frequencies, weights = np.random.default_rng(0).uniform(0.1, 0.9, (2, MARKERS))
+    options = {
+        "read_freq": frequencies,
+        "weights": weights,
+        "partition": np.arange(MARKERS) % 2,
+        "detach": True,
+    }
+    york = client.upload(calls[:300])
+    (first := kinmul.grm(york, client, **options)).wait(archived=True)
+    expected, second = first.result()["1"][:], kinmul.grm(york, client, **options)
+    assert second.info.reused
+    first.delete()
+    erase(cluster, f"tables/{first.id}/")
+
+    def is_lost():
+        try:
+            client.job(second.id).result()["1"][:]
+        except kinmul.Corrupt:
+            return True
+
+    wait_until(is_lost, "the workers to drop their copies")
+    wait_until(lambda: not second.report()["repairing"], "the repair")
+    assert np.array_equal(client.job(second.id).result()["1"][:], expected)
