@@ -366,8 +366,8 @@ _BUGS = {
     },
     "worker/tasks/products.py": {
         "a raw reply's codings swapped": (
-            "(each.left, each.right), len(",
-            "(each.right, each.left), len(",
+            "(each.left, each.right), group.",
+            "(each.right, each.left), group.",
             "raw missing",
         ),
     },

@@ -156,7 +156,7 @@ def test_a_matrix_with_its_notes_needs_its_numbers_of_markers():
     np.zeros(10, "<f4").tofile("a.grm.bin")
     with pytest.raises(Refused, match=r"a\.grm\.N\.bin"):
         grm_verification.compare(
-            Path("a.grm.bin"), {"method": "gcta"}, open_source(DATA.calls), None, Sample(), None
+            Path("a.grm.bin"), {"method": "gcta"}, open_source(DATA.calls), None, Sample(), None, None
         )
 
 

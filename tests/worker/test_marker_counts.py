@@ -28,7 +28,7 @@ from tests.check.jobs import JOBS, Rig
 async def rig(tmp_path, monkeypatch):
     """Neither the store nor any worker has the counts."""
 
-    async def lost(self, cohort, digest, route):
+    async def lost(self, *_):
         raise Corrupt("the store has lost it")
 
     monkeypatch.setattr(service, "Heap", lambda _: None)  # it would retune this process's allocator

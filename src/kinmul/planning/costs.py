@@ -108,7 +108,8 @@ class Capacity:
 
 def raw_products(plan: Plan) -> float:
     """How many ordinary products take as long as all of a tile's."""
-    return sum({None: 1, SAMPLED: 1, SCREEN: WEIGHTED}.get(product.limb, TERMS) for product in plan.products)
+    prices = {None: 1, SAMPLED: 1, SCREEN: WEIGHTED}
+    return sum(prices.get(product.limb, TERMS) for product in plan.products[: plan.passes])
 
 
 def recount_price(plan: Plan) -> float:
@@ -129,6 +130,7 @@ def unit_price(plan: Plan, point: int, byte_price: float = BYTES) -> float:
         if each.limb in (None, SAMPLED)
         else left * TERMS
         for each, prime in plan.layers
+        if not each.group
     )
 
 
@@ -142,7 +144,7 @@ def _residue_price(one_raw: bool, prime: int, byte_price: float) -> float:
 
 def row_prices(plan: Plan, point: int) -> tuple[float, float]:
     """To read and encode a row of this point's share of A, and of B, for each marker."""
-    passes = len(plan.products) if plan.code.is_small(point) else len(plan.layers)
+    passes = plan.passes if plan.code.is_small(point) else len(plan.layers) // plan.reducer.matrices
     left, right = (
         passes * (UNPACK + ENCODE * blocks * (blocks > 1)) for blocks in plan.code.blocks_mixed(point)
     )
@@ -183,7 +185,7 @@ def timing_for(plan: Plan, capacity: Capacity, discount: float = 1) -> Timing:
     product_s, check_s = product_s + recount_s * plan.systematic, check_s + recount_s
     if plan.splits_markers and not plan.sampling:  # each tile reads its rows from the disk, and sketches them
         rows_s = sum(plan.tile_shape) * plan.markers / capacity.core_rate
-        sketches = len(plan.products) + 2 * bool(plan.rounding)
+        sketches = plan.passes + 2 * bool(plan.rounding)
         product_s, check_s = product_s + UNPACK * rows_s, check_s + sketches * (UNPACK + SKETCH) * rows_s
     if plan.rounding:
         terms_s = plan.markers * MARKER_TERMS / capacity.core_rate
@@ -263,7 +265,7 @@ def predict(plan: Plan, capacity: Capacity, *, discounted: bool = False) -> Fore
         )
     elif plan.scheme == "replicated":
         parity_s = last_wave * times.product_s
-    sketch_s = region_rows(plan) * plan.markers * len(plan.products) * SKETCH / capacity.core_rate
+    sketch_s = region_rows(plan) * plan.markers * plan.passes * SKETCH / capacity.core_rate
     gather_s = bool(plan.sampling) * region_rows(plan) * plan.markers * GATHER / capacity.core_rate
     checks_s = tiles_each * times.check_s + checkers * (sketch_s + gather_s)
     products = tiles_each if plan.systematic else stripes * plan.needed

@@ -508,7 +508,8 @@ def _markers(result: _Described) -> int:
 def _has_missing(result: StoredResult) -> bool:
     """Whether calls are missing, and each pair was compared over its own markers."""
     plan = cast(dict[str, Any], result.provenance["plan"])
-    return bool(plan["a"]["missing"] or plan["b"]["missing"]) and "at_mean" not in plan["reducer"]
+    sides = "ab" if "between" in plan["reducer"] else "a"
+    return any(plan[side]["missing"] for side in sides) and "at_mean" not in plan["reducer"]
 
 
 def _may_be_indefinite(result: StoredResult) -> bool:
@@ -549,7 +550,8 @@ def _name_method(result: _Described) -> str:
             f"This is twice the PC-Relate kinship over {_markers(result):,} markers, with {count} components."
         )
     if method == "gcta":
-        left_out = result.outline.markers - cast(Any, result.provenance["rounding"])["markers"]
+        rounding = cast(dict[str, int], result.provenance.get("rounding") or {})
+        left_out = result.outline.markers - (rounding.get("markers") or result.outline.markers)
         why = "they do not have two alleles" + " or have no weight" * ("weights" in lists)
         why += " by those frequencies" * ("frequencies" in lists and "weights" not in lists)
         rest = f" Left out{' of the job' * ('names' in lists)}, since {why}: {left_out:,} markers."
