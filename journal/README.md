@@ -31,6 +31,7 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [Real genotypes, and what a spare costs](real-genotypes-and-spares.md)
 - [Parity in idle time, and groups that never wait for few](parity-in-idle-time.md)
 - [The textbook code under churn](the-textbook-code-under-churn.md)
+- [The code comes free](the-code-comes-free.md)
 
 ## The kernels
 
@@ -48,6 +49,7 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [Who may check a tile](who-may-check.md)
 - [One way for two machines to agree](one-way-to-agree.md)
 - [Reducing on the workers, and keeping sparse answers small](reducing-on-the-workers.md)
+- [`verify` repeats the recorded steps](verify-repeats-the-steps.md)
 
 ## Kinship and relationship matrices
 
@@ -62,6 +64,7 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [What missing calls do to a matrix and to its components](undefined-and-rescaled-entries.md)
 - [Screening by a sample of the markers](the-sampled-screen.md)
 - [Checking the sampled screen](checking-the-sampled-screen.md)
+- [Frequencies, weights and groups](frequencies-weights-and-groups.md)
 
 ## PCA and PC-Relate
 
@@ -124,6 +127,7 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [Reusing an earlier result](reusing-an-earlier-result.md)
 - [A methods paragraph from the steps](a-methods-paragraph-from-the-steps.md)
 - [Naming the build, and refusing earlier clients](naming-the-build.md)
+- [Merging two cohorts](merging-two-cohorts.md)
 
 ## Planning and scheduling a job
 
@@ -172,6 +176,9 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [Upgrading one node at a time](upgrades-without-downtime.md)
 - [One worker fills a big machine](one-worker-fills-a-machine.md)
 - [Cheaper bytes between workers](cheap-bytes-between-workers.md)
+- [One queue for a machine's link](one-queue-for-a-link.md)
+- [A whole machine is lost](a-whole-machine-is-lost.md)
+- [Workers come and go](workers-come-and-go.md)
 
 ## The ledger
 
@@ -184,6 +191,8 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [Quick failovers](quick-failovers.md)
 - [etcd never starts from its disk](etcd-forgets-its-disk.md)
 - [Any two etcd nodes can start a new cluster](two-etcd-nodes-start-anew.md)
+- [Four ledgers](four-ledgers.md)
+- [The ledger is not overheard](the-ledger-is-not-overheard.md)
 
 ## The store
 
@@ -196,6 +205,8 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [A bundled Ceph that grows](a-ceph-that-grows.md)
 - [Ceph RGW as the store](ceph-as-the-store.md)
 - [Temporary credentials for an operator's S3](temporary-credentials.md)
+- [A store of any size goes on without one node](a-store-without-one-node.md)
+- [Workers without the store's key](workers-without-the-stores-key.md)
 
 ## Old disks, deletion and backups
 
