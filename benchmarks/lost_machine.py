@@ -154,15 +154,14 @@ def trial(cluster: Machines, researchers: list[Researcher], fault: str, moments:
         say(fault=fault, at=moment, **row, machine=victim, clock=clock, load=round(os.getloadavg()[0]))
     for researcher in researchers:
         researcher.check()
-    cluster.await_whole()
-    for researcher in researchers:
-        researcher.delete()
     return rows
 
 
 def moment_of(word: str, healthy_s: list[float]) -> float:
-    """Returns the seconds for a word such as job:0.5, which is the middle of a healthy command's job."""
-    phase, share = word.split(":")
+    """Returns the seconds for a number, or a word such as job:0.5, which is the middle of a healthy job."""
+    phase, _, share = word.partition(":")
+    if not share:
+        return float(word)
     return sum(healthy_s[: PHASES.index(phase)]) + float(share) * healthy_s[PHASES.index(phase)]
 
 
@@ -173,8 +172,11 @@ def measure(asked: argparse.Namespace, folder: Path) -> None:
     settings = "worker.cores=1", "worker.memory_bytes=1e9", f"store.capacity_bytes={asked.store_bytes}"
     with cluster.running(asked.workers, [*options, *(f"--set={each}" for each in settings)]):
         cohorts = Cohorts(folder, asked.samples, asked.markers)
-        researchers, healthy_s = [], [0.0] * len(PHASES)
+        researchers, rows, healthy_s = [], [], [0.0] * len(PHASES)
         for line in asked.trials:
+            cluster.await_whole()
+            for researcher in researchers[: len(rows)]:
+                researcher.delete()
             fault, _, words = line.partition("@")
             moments = [moment_of(word, healthy_s) for word in (words or "upload:0").split(",")]
             for number in range(len(researchers), len(moments)):
@@ -189,9 +191,10 @@ def main() -> None:
     add(
         "trials",
         nargs="+",
-        help="`healthy` first, and then such as frozen@job:0.5. The faults are killed, frozen and cut, "
-        "and the phases upload, job and read. Several moments, separated by commas, run as many commands at "
-        "once. A fault such as cut:coordinator strikes that machine in place of the primary's",
+        help="`healthy` first, and then such as frozen@job:0.5, or frozen@20 in seconds. The faults are "
+        "killed, frozen and cut, and the phases upload, job and read. Several moments, separated by commas, "
+        "run as many commands at once. A fault such as cut:coordinator strikes that role's machine in place "
+        "of the primary's",
     )
     add("--stacked", action="store_true", help="put ledgers and coordinators on the monitors' machines")
     add("--machines", type=int, default=8)
