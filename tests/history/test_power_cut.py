@@ -13,6 +13,7 @@ import time
 from pathlib import Path
 
 import psutil
+import pytest
 from msgspec.structs import replace
 
 from kinmul.ops import configure
@@ -91,6 +92,7 @@ def await_new_results(recorder: Recorder) -> None:
     wait_until(lambda: results() >= 5, "results from new cohorts", PATIENCE_S, despite=HALF_A_LINE)
 
 
+@pytest.mark.timeout(900)  # as the other histories of several faults have
 def test_the_service_returns_by_itself_without_any_one_machine_and_keeps_every_promise(
     tmp_path: Path,
 ) -> None:
