@@ -97,7 +97,7 @@ def test_a_disk_that_knows_a_mark_which_the_primary_never_issued_is_not_overwrit
         primary, standby, _ = ledgers.roles()
         ledgers.await_whole()
         replica = Mock(_etcd=ledgers.etcd(), _name=standby.name, _retry_in={}, _source=None)
-        replica._nodes = {primary.name: primary}
+        replica._nodes, replica._awaited_as_a_newcomer = {primary.name: primary}, lambda _: []
         replica._server = Mock(config=ledgers.config, node=standby, directory=ledgers.folder(standby))
 
         def answer(conninfo: str, deadline_s: float):
