@@ -29,6 +29,8 @@ WITHOUT_THE_POOL = (
     "replace-token",
     "audit-log",
 )
+# These are single HTTP requests to one coordinator. Unlike a client's calls, they try no other.
+AT_ONE_ADDRESS = ("visit", "overstep", "trespass", "manifest", "misuse-url")
 
 
 def idle_spans(history: History) -> list[Span]:
@@ -97,6 +99,10 @@ def may_go_unanswered(history: History, call: Call) -> bool:
 
     A bearable fault is one only while the service adapts to its beginning or its end, however long it lasts.
     """
+    if call.op in AT_ONE_ADDRESS and "Connection refused" in str(call.got):
+        in_force = history.faults_during(call.start, call.end, recovery_s=0)
+        if any(fault.kind == "kill" and fault.named("coordinator") for fault in in_force):
+            return True
     unneeded = {"head", "worker"} if call.op in WITHOUT_THE_POOL else set()
     faults = [one for one in history.faults_during(call.start, call.end) if {*one.nodes.values()} - unneeded]
     for fault in faults:

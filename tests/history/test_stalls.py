@@ -117,3 +117,14 @@ def test_stripes_may_fall_only_if_two_workers_that_could_hold_a_tile_were_withou
     assert not stripes_may_fall(down(120, 125, "worker-0"), killed)
     assert not stripes_may_fall(down(0, 500, "worker-0", kind="freeze"), killed)
     assert not stripes_may_fall(down(190, 195, "worker-1"), killed)
+
+
+def test_a_dead_coordinator_excuses_only_a_refused_connection_of_a_call_that_tries_no_other() -> None:
+    def is_excused(name: str, op: str, error: str) -> bool:
+        call = Call(op, "ada", {}, 100, 101, "unavailable", error)
+        return stalls.may_go_unanswered(history(down(0, 200, name)), call)
+
+    assert is_excused("coordinator-1", "visit", "[Errno 111] Connection refused")
+    assert not is_excused("coordinator-1", "visit", "the ledger is away")
+    assert not is_excused("coordinator-1", "submit", "[Errno 111] Connection refused")
+    assert not is_excused("ledger-1", "visit", "[Errno 111] Connection refused")
