@@ -53,6 +53,30 @@ Six machines at 60 MB/s, one run each, in this order.
 
 The number of places matters most, and four is the compromise. We had feared that a worker with fewer transfers would often think its link idle, and waste bytes on backups. It did not, so that rule stays.
 
+The queue for sending showed no gain by itself. Here a small job reaches nearly every machine, so the readers' queues already hold the large job back. It is meant for a pool where a small job's homes serve only large jobs' readers, and **that is untested**.
+If it gains nothing there either, it should go.
+
+## The result
+
+Before and after in turn, with new traffic for each pair. Seconds.
+
+| six machines, 60 MB/s | before | after |
+| --- | --- | --- |
+| small, beside: median | 0.86, 0.64, 1.04 | 0.43, 0.34, 0.49 |
+| p90 | 1.91, 1.34, 2.51 | 0.94, 0.89, 1.11 |
+| p99 | 2.52, 2.41, 3.19 | 1.44, 1.56, 1.38 |
+| small, alone: p99 | 0.98, 0.56, 0.90 | 0.77, 0.60, 0.83 |
+| both large jobs | 20.9, 18.0, 20.1 | 22.1, 20.9, 22.8 |
+
+On four machines at 3,000 MB/s, one pair of runs gave the small jobs a median of 0.27 before and 0.32 after, and a p99 of 0.46 and 0.51. The large jobs took 9.5 and 10.1.
+That may be noise, or the price of no longer putting off fetches for the sake of cores.
+
+**Both aims are missed.** Small jobs take half as long, but their p99 is 1.4 to 1.6 s, not 0.6. About half of that they need alone on these links. For the rest, the slowest still waited mostly for chunks in the runs that were traced.
+We guess at lost packets, since the ports drop what does not fit their queues, but did not count them.
+
+**And beside small jobs, the large ones take 6 to 16% longer.** They now really wait for the small ones, and a few places leave a link idle more often than 24 transfers did. With six places they were no slower in the single runs above, and the small jobs' p99 was 1.6 to 2.5 s.
+A large job that is alone is not held to the places, but that was not timed. Nor were real machines, or a failing one under this traffic.
+
 ## What went, and what stayed
 
 The notices that neighbours polled every 10 ms are gone. So are the waits of a fetch, and of a request for a piece, for more urgent jobs on the same worker.
