@@ -374,6 +374,18 @@ async def test_chunks_come_in_the_order_in_which_tasks_need_them(stack, tmp_path
     ]
 
 
+async def test_tiles_that_share_a_band_queue_its_chunks_once(stack, tmp_path, monkeypatch):
+    store, queued, turn = Store(12), [], link.Link.turn
+    [worker] = await pool_of(stack, tmp_path, store, 1)
+    source = await worker.open(store.cohort)
+    monkeypatch.setattr(link.Link, "turn", lambda *given: queued.append(given) or turn(*given))
+    tiles = [asyncio.create_task(worker.prefetch(source, range(12), Effort(0))) for _ in range(100)]
+    await asyncio.sleep(0)
+    tiles.pop(0).cancel()  # the next must take over
+    await asyncio.gather(*tiles)
+    assert all(map(worker.has, source.digests)) and len(queued) <= 2 * 12
+
+
 def test_a_new_cohort_is_multiplied_without_the_store_and_without_one_of_its_homes():
     a = matrices.cohort(600, 60_000, 1)
     with running(workers=6) as cluster:

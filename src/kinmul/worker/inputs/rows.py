@@ -9,6 +9,7 @@ from bisect import bisect_left
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
+from weakref import WeakValueDictionary
 
 import numpy as np
 from xxhash import xxh3_64_intdigest
@@ -107,6 +108,7 @@ class Inputs:
         self._reading = [threading.Lock() for _ in range(64)]  # by the digest's first digits
         self._making = [asyncio.Lock() for _ in self._reading]
         self._noting = [asyncio.Lock() for _ in self._reading]
+        self._prefetching = WeakValueDictionary[tuple[object, ...], asyncio.Lock]()
         self._wanted: set[str] = set()  # of those that are arriving, the ones that a task here will use
         self._offers: set[asyncio.Task[None]] = set()
 
@@ -122,7 +124,15 @@ class Inputs:
         return replace(source, made_from=(parent, Recipe(cohort, view.parent, choice)))
 
     async def prefetch(self, source: Input, indices: Sequence[int], effort: Effort) -> None:
-        """Brings chunks to this machine. Those of a more urgent task go first, and then of an earlier one."""
+        """Brings chunks to this machine. Those of a more urgent task go first, and then of an earlier one.
+
+        Hundreds of tiles may want the same band. Only one of them at a time queues its chunks, or the queue
+        alone would keep the event loop busy for seconds.
+        """
+        async with self._prefetching.setdefault((source.cohort.id, effort.rank, *indices), asyncio.Lock()):
+            await self._prefetch(source, indices, effort)
+
+    async def _prefetch(self, source: Input, indices: Sequence[int], effort: Effort) -> None:
         absent = [index for index in indices if not self.has(source.digests[index])]
         if source.made_from:
             parent, recipe = source.made_from
