@@ -38,10 +38,11 @@ def reserve(*shape: int) -> NDArray[np.uint8]:
 
 
 def in_order(
-    work: Callable[[T], R], items: Iterable[T], threads: int, *, wait: bool = True
+    work: Callable[[T], R], items: Iterable[T], threads: int, *, wait: bool = True, ahead: int = 0
 ) -> Generator[R, None, None]:
     """Yields `work(item)` for each item. It takes an item only shortly before a thread is free for it.
 
+    With `ahead`, it works on so many further items while the next in order is late, and keeps their results.
     Without `wait`, work that is under way when the caller stops is left to end by itself.
     """
     items = iter(items)
@@ -54,7 +55,7 @@ def in_order(
     try:
         for item in chain((first.pop(0) for _ in range(2)), items):
             pending.append(pool.submit(work, item))
-            if len(pending) > threads + threads // 4:
+            if len(pending) > threads + max(ahead, threads // 4):
                 yield pending.popleft().result()
         while pending:
             yield pending.popleft().result()

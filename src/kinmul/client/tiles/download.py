@@ -16,7 +16,8 @@ from kinmul.data.threads import in_order
 from kinmul.errors import Corrupt, Refused, Unavailable
 from kinmul.protocol import bundles, models
 
-STREAMS = 8  # bundles under way
+STREAMS = 16  # bundles under way
+AHEAD = 16  # further bundles that may have come while one is late
 LISTED_BYTES = 256 << 20  # about so many are signed at once, so that a slow link uses its URLs in time
 LOOK_S = 2.0
 
@@ -111,10 +112,10 @@ class Download:
             parts = zip(self._bring(bundle), bundle.digests, strict=True)
             return [(number, data or self._alone(number, digest)) for (number, data), digest in parts]
 
-        return chain.from_iterable(in_order(complete, signed, STREAMS, wait=False))
+        return chain.from_iterable(in_order(complete, signed, STREAMS, wait=False, ahead=AHEAD))
 
     def _bring_all(self, signed: Iterable[bundles.Signed]) -> Iterator[Brought]:
-        return in_order(self._bring, signed, STREAMS, wait=False)
+        return in_order(self._bring, signed, STREAMS, wait=False, ahead=AHEAD)
 
     def _bring(self, bundle: bundles.Signed) -> Brought:
         if time.monotonic() > self._renew_at:

@@ -1,6 +1,7 @@
 """Tiles from the gateways, by signed URLs and through whichever gateway answers."""
 
 import contextlib
+import itertools
 import logging
 import threading
 import time
@@ -133,7 +134,7 @@ class Transfer:
 
     def __init__(self, service: ServiceConnection, path: str) -> None:
         self._service, self._path = service, path
-        self.streams = Streams()
+        self.streams, self._bundles = Streams(), itertools.count()
 
     def get(self, chunk: int, digest: str, *, signings: int = 1) -> bytes:
         """One tile's bytes, which have this digest, or else `Unreadable`."""
@@ -171,8 +172,9 @@ class Transfer:
                 raise TryAgain(f"HTTP {status}: {_text(body):.200}")
             return body if httpx.codes.is_success(status) else b""
 
+        turn = next(self._bundles) % len(urls)  # so that a long read uses every gateway's link and cores
         with contextlib.suppress(Unreadable):
-            return self._request(urls, judge)
+            return self._request(urls[turn:] + urls[:turn], judge)
         return b""
 
     def _request(self, urls: list[str], judge: Callable[[int, bytes], T], authority: str = "") -> T:
