@@ -101,7 +101,8 @@ def measure(client: Any, case: str, asked: argparse.Namespace) -> bool:
     submit, read = {"dense": dense, "sparse": sparse, "kinship": kinship}[kind](client, a, b)
     for run in range(asked.runs):
         for scheme in asked.schemes.split(","):
-            began = time.perf_counter()
+            time.sleep(asked.pause)
+            began, unix_time = time.perf_counter(), time.time()
             job = submit(*sides, reuse=False, **({} if scheme == "polynomial" else {"scheme": scheme}))
             accepted = time.perf_counter()
             job.wait(asked.timeout)
@@ -118,6 +119,7 @@ def measure(client: Any, case: str, asked: argparse.Namespace) -> bool:
             say(
                 case=case,
                 run=run,
+                began=unix_time,
                 scheme=scheme,
                 right=right,
                 **times,
@@ -138,6 +140,7 @@ def main() -> int:
     parser.add_argument(
         "--schemes", default="polynomial", help="of dense tables, in turn: polynomial,uncoded"
     )
+    parser.add_argument("--pause", type=float, default=0, help="seconds before each run")
     parser.add_argument("--markers", type=int, default=60_000)
     parser.add_argument("--seed", type=int, default=1, help="of the cohorts")
     parser.add_argument("--timeout", type=float, default=300)
