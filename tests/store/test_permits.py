@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import socket
 import time
 from datetime import UTC, datetime
 from types import SimpleNamespace
@@ -12,6 +13,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from kinmul.config import Node
 from kinmul.data.chunks import digest
 from kinmul.errors import Corrupt, Refused, Unavailable
 from kinmul.gateway import granting
@@ -20,7 +22,7 @@ from kinmul.ops import configure
 from kinmul.ops.nodes import last_tiles
 from kinmul.protocol.tiles import Copied, Copy
 from kinmul.store import keys, permits, signatures
-from kinmul.store.client import Changed, Store
+from kinmul.store.client import PROBE, Changed, Store
 from kinmul.store.permits import FOLDER, NotPermitted, Permit
 from kinmul.worker.segments import archiving
 from kinmul.worker.segments.archiving import Copier
@@ -260,3 +262,19 @@ def test_the_pools_file_of_an_earlier_version_still_opens_and_its_key_is_not_pas
         config, secrets=replace(config.secrets, admin_token="", ledger_password="", ceph_key="")
     )
     assert earlier.for_pool() == config.for_pool()
+
+
+async def test_a_write_goes_to_the_gateway_that_answers_and_not_first_to_a_frozen_one(monkeypatch):
+    """A write is not raced for many seconds, so it has to learn from the request for its permit."""
+    monkeypatch.setattr(permits.random, "sample", lambda gateways, _: gateways)
+    monkeypatch.setattr(permits, "ASK_S", 3600)
+    with (
+        serving(lambda request: (200, {}, "?") if request.command == "GET" else None) as s3,
+        socket.create_server(("127.0.0.1", 0)) as silent,
+    ):
+        async with gateway(config_for(s3.url)) as served:
+            frozen = Node(name="frozen", role="gateway", host="127.0.0.1", port=silent.getsockname()[1])
+            served.pool = replace(served.pool, nodes=(frozen, *served.pool.nodes))
+            async with asyncio.timeout(30):
+                await served.worker().put(PROBE, b"?")
+    assert any("Authorization" in each.headers for each in s3.heard if each.command == "PUT")

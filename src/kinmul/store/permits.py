@@ -102,7 +102,9 @@ class Permits:
     async def write(self, key: str, data: Data) -> http.Reply:
         """Has a gateway store the object. That replaces nothing but bytes which fail the key's digest."""
         seconds = DEADLINE_S + len(data) / SLOWEST_BYTES_S
-        return await self._call(self._writing, "PUT", WRITE + key, data, seconds)
+        # A write is raced only after many seconds, so it begins where a permit has just come from.
+        order = sorted(self._gateways, key=lambda each: -self._asking.answered_at.get(each, 0))
+        return await self._call(self._writing, order, "PUT", WRITE + key, data, seconds)
 
     async def aclose(self) -> None:
         await self._http.close()
@@ -118,10 +120,13 @@ class Permits:
         return files
 
     async def _ask(self, wanted: Wanted, seconds: float) -> dict[str, Permit]:
-        reply = await self._call(self._asking, "POST", ASK, msgspec.msgpack.encode(wanted), seconds)
+        body = msgspec.msgpack.encode(wanted)
+        reply = await self._call(self._asking, self._gateways, "POST", ASK, body, seconds)
         return msgspec.msgpack.decode(reply.body, type=dict[str, Permit])
 
-    async def _call(self, policy: Policy, method: str, path: str, body: Data, seconds: float) -> http.Reply:
+    async def _call(
+        self, policy: Policy, gateways: Sequence[str], method: str, path: str, body: Data, seconds: float
+    ) -> http.Reply:
         async def send(attempt: Attempt) -> http.Reply:
             reply = await self._http.request(attempt, method, path, body)
             if reply.status == HTTPStatus.FORBIDDEN:
@@ -132,7 +137,7 @@ class Permits:
                 raise TryAgain(bytes(reply.body[:300]).decode(errors="replace"))
             return reply
 
-        return await policy.call(self._gateways, send, timeout_s=seconds)
+        return await policy.call(gateways, send, timeout_s=seconds)
 
     @cached_property
     def _http(self) -> http.HttpClient:
