@@ -125,6 +125,8 @@ def test_two_cohorts_are_aligned_and_saved_in_every_form(run, client):
     for name in "x.npy", "x.tsv":
         assert kinmul.verify(name, *sides, **options).tolerance
         assert kinmul.verify(name, *sides, sample=20, **options).sampled
+    with pytest.raises(kinmul.Corrupt, match="is not listed"):
+        kinmul.verify("x.tsv", *sides, min=0.1)
     np.load("x.npy", mmap_mode="r+")[2200, 7] += 1e-6
     Path("x.tsv").write_text("".join(Path("x.tsv").read_text().splitlines(keepends=True)[:-1]))
     for name, fault in ("x.npy", "row 2,200 and column 7 is"), ("x.tsv", "is not listed"):
@@ -176,6 +178,9 @@ def test_a_matrix_with_mean_calls_is_semi_definite(run, client):
     )
     assert np.linalg.eigvalsh(by_pair[:])[0] < -0.01 and np.linalg.eigvalsh(by_mean[:])[0] > -1e-7
     assert "semi-definite" in by_pair.describe() and "semi-definite" not in by_mean.describe()
+    by_pair.save("by-pair")
+    with pytest.raises(kinmul.Corrupt, match="is not the relationship matrix"):
+        kinmul.verify("by-pair.grm.bin", "a.bed", missing="mean")
     for analysis in kinmul.multiply, kinmul.kinship, kinmul.pca:
         with pytest.raises(kinmul.Refused, match="only for `grm`"):
             analysis("a.bed", client=client, missing="mean")

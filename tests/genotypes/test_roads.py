@@ -1,6 +1,7 @@
 """One truth gives one answer, or a refusal, whether it comes as files, stored, appended or projected."""
 
 from dataclasses import replace
+from pathlib import Path
 
 import numpy as np
 import pandas as pd
@@ -9,8 +10,10 @@ import pytest
 from kinmul import Refused
 from kinmul.analyses.steps.standardised import folded
 from kinmul.client.export.eigenvec import Loadings, numbers_in
+from kinmul.client.verify import preparing
 from kinmul.data.cohorts import batches
 from kinmul.data.cohorts import source as sources
+from kinmul.data.cohorts.merging import merged
 from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.sources import open_source
 from kinmul.data.labels import Marker
@@ -313,7 +316,7 @@ def test_frames_of_distant_ancestries_count_the_same_alleles(drift, highest):
 
 
 def test_mind_counts_x_before_it_is_left_out(tmp_path):
-    data = ALL.take(slice(30), slice(100))
+    data = ALL.take(range(30), slice(100))  # a copy, since it is changed
     data.markers[90:] = [marker._replace(chromosome="X") for marker in data.markers[90:]]
     data.calls[0, 90:], data.calls[1, :5] = 3, 3
     path, copy = (write(data, tmp_path / name) for name in ("a.bed", "b.vcf"))
@@ -335,3 +338,45 @@ def test_a_record_without_genotypes_is_unusable_and_no_damage(tmp_path):
     assert open_source(path, drop_unusable=True).markers == open_source(path, autosomes=True).markers == 1
     with pytest.raises(Refused, match=r"neither GT nor DS.*--drop-unusable"):
         open_source(path)
+
+
+def merge(a, b, **options):
+    return Stored(merged(*open_inputs(a, b, **options), Reading()))
+
+
+@pytest.mark.parametrize("options", [{}, {"not_chr": "2"}])
+def test_a_merge_of_genomes_keeps_their_word(tmp_path, options):
+    data = ALL.relabel(last := int(np.flatnonzero(ALL.calls[0])[-1]), chromosome="2")
+    data = data.take(columns=slice(last + bool(options)))
+    genomes = [write(variant_sites(data.take([row])), tmp_path / f"{row}.vcf") for row in (0, 1)]
+    panel = write(PANEL.take(columns=slice(last)), tmp_path / "panel.bed")
+    sides = open_inputs(merge(*genomes, **BOTH_REF, **options), panel, align=True, absent="missing")
+    assert_true(sides[0], [0, 1], range(last))
+    assert_true(repeated(sides, genomes[0], panel, genomes[1:]), [0, 1], range(last))
+
+
+def repeated(sides, a, b, batches=()):
+    """What `verify` makes of A's files."""
+    record = preparing.Record([side.steps for side in sides], sides[0].markers, tells_pooling=True)
+    prepared = preparing.prepare(record, a, b, batches, Reading(), Path("pairs.kin0"))
+    return preparing.read(prepared, record, autosomal=False)[1][0]
+
+
+def test_verify_fills_a_genome_that_has_lost_chromosomes_in_two_commands(tmp_path, panel):
+    person = variant_sites(ALL.take([0])).relabel(-2, chromosome="2").relabel(-1, chromosome="3")
+    path = write(person, tmp_path / "one.vcf")
+    sides = open_inputs(
+        Stored(open_source(path, absent="ref", not_chr="3")), panel, align=True, absent="missing", chr="1"
+    )
+    assert np.array_equal(codes(repeated(sides, path, panel)), codes(sides[0]))
+
+
+def test_a_merge_invents_no_calls_for_the_batches_of_its_parts(tmp_path, panel):
+    first = write(variant_sites(ALL.take([0])), tmp_path / "first.vcf")
+    typed, third = (
+        write(ALL.take(rows, np.flatnonzero(ALL.calls[0])), tmp_path / f"{rows[0]}.vcf")
+        for rows in ([1], [2])
+    )
+    grown = Stored(open_source(first, absent="ref")).append(open_source(typed))
+    with pytest.raises(Refused, match="variant sites of its first samples"):
+        open_inputs(merge(grown, third), panel, align=True, absent="ref,missing")

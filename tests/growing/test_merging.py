@@ -151,6 +151,12 @@ def test_several_jobs_and_cohorts_are_deleted_at_once_or_not_at_all(client, coll
     assert not client.jobs() and client.me().name not in {each.info.user for each in client.cohorts()}
 
 
+def test_a_name_deletes_all_versions_also_after_the_id_of_the_newest(client, env):
+    newest = client.append(client.upload(YORK.calls[:20] % 3, "panel"), YORK.calls[20:] % 3)
+    run(env, "cohorts", "delete", newest.id, "panel")
+    assert client.me().name not in {each.info.user for each in client.cohorts()}
+
+
 def test_a_herd_is_declared_once_and_verified_by_its_record(client, tmp_path):
     names = [str(1 + at % 30) for at in range(300)]
     herd = replace(

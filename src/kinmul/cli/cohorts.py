@@ -169,7 +169,8 @@ def delete(
     for word, cohort in found.items():
         if cohort.info.user != user:
             raise Refused("not-found", f"you have no cohort {word!r}; it is {cohort.info.user}'s")
-    for at, (word, cohort) in enumerate(found.items()):
+    # Names go first, since each is deleted through its newest version, which an ID may mean too.
+    for at, (word, cohort) in enumerate(sorted(found.items(), key=lambda each: each[0] == each[1].id)):
         try:
             cohort.delete()
         except Refused as refusal:

@@ -131,6 +131,11 @@ def parts(steps: Sequence[Step]) -> list[list[Step]]:
     return found if all(found) else []
 
 
+def may_have_grown(steps: Sequence[Step]) -> bool:
+    """Whether a batch was appended to a cohort, or to a part of which it was merged, as far as is known."""
+    return any(step.step in (APPEND, UNRECORDED) for step in steps) or any(map(may_have_grown, parts(steps)))
+
+
 def with_clients(steps: Iterable[Step]) -> list[Step]:
     """Adds a `client` step without a build wherever a command's steps lack one, as earlier versions' do."""
     found: list[Step] = []

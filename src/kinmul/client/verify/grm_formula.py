@@ -20,7 +20,7 @@ class GivenFiles(NamedTuple):
     """What `verify` was told of a matrix's options."""
 
     files: Sequence[ByMarker | None]  # as `marker_files.OPTIONS` lists them
-    at_mean: bool  # it counts only for a matrix without provenance
+    at_mean: bool
     folders: Sequence[Path]  # where to look for a file that the provenance names
     taken: list[str]  # it receives the options that the provenance supplies
 
@@ -31,7 +31,7 @@ class Formula:
     ) -> None:
         reducer = notes.get("provenance", {}).get("plan", {}).get("reducer", {})
         recorded = reducer.get("lists", {})
-        self.at_mean = "at_mean" in reducer if notes else given.at_mean
+        self.at_mean = given.at_mean or "at_mean" in reducer
         by_chromosome, leave_out = "by_chromosome" in recorded, "leave_out" in recorded
         read_freq, weights, partition = (
             _find(recorded[kind]["file"], option, given.folders, path)

@@ -214,7 +214,10 @@ class _Replay:
         absent = words.on_aligning
         if absent and any(len(own) > 1 for own in files):  # their parts have been read by their own words
             each = (absent.split(",") * 2)[: len(sides)]
-            absent = ",".join("missing" if own[1:] else word for own, word in zip(files, each, strict=True))
+            absent = ",".join(
+                "missing" if own[1:] and not history.parts(steps) else word  # a merge may be filled again
+                for steps, own, word in zip(sides, files, each, strict=True)
+            )
         if words.on_aligning and words.on_aligning != given.absent and not is_given_for_parts:
             self.taken.append(f"--absent {words.on_aligning}")
         if is_last:

@@ -175,7 +175,7 @@ def verify(
             raise Refused("bad-input", "a relationship matrix is of one cohort with itself; leave out B")
         checked = _verify_matrix(path, own_files(autosomal=True)[0], min, part, progress, lists)
     elif is_between:
-        checked = _verify_between(path, *own_files(autosomal=True), part, progress, lists)
+        checked = _verify_between(path, *own_files(autosomal=True), min, part, progress, lists)
     elif listed == "entries":
         checked = _verify_list(path, *own_files(autosomal=False), min, part, progress, verify_entries)
     elif listed == "kinship":
@@ -280,12 +280,20 @@ def _verify_matrix(
 
 
 def _verify_between(
-    path: Path, a: Source, b: Source, sample: Sample, progress: Progress | None, given: GivenFiles
+    path: Path,
+    a: Source,
+    b: Source,
+    cutoff: float | None,
+    sample: Sample,
+    progress: Progress | None,
+    given: GivenFiles,
 ) -> Verified:
     notes, digests, read = _notes_of(path), (_digest(a), _digest(b)), None
     if notes["cutoff"] is None:
         _require_shape(path, saved := _open(path), a, b)
         read = partial(_entries_at, saved)
+    elif cutoff is not None:
+        notes["cutoff"] = cutoff
     for side, source in enumerate((a, b)):
         if read:
             _compare(notes, side, source, digests[side])

@@ -16,6 +16,7 @@ from typing import TypeVar
 
 import numpy as np
 
+from kinmul.data import history
 from kinmul.data.cohorts import gvcf_blocks, merged_files
 from kinmul.data.cohorts.absent_steps import (
     ADDED_SITES,
@@ -31,7 +32,7 @@ from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.source import WORD_FOR_EACH, Source
 from kinmul.data.cohorts.spellings import respelt
 from kinmul.data.cohorts.view import View
-from kinmul.data.labels import ABSENT, APPEND, Marker, naming, places, recorded_autosomes
+from kinmul.data.labels import ABSENT, Marker, naming, places, recorded_autosomes
 from kinmul.data.packing import MISSING, ZEROS, missing_as_zero
 from kinmul.errors import Refused
 
@@ -278,7 +279,7 @@ def _with_absent_sites(
     absent, lost = _absent_markers(side, other, reading, uncalled)
     if not absent:
         return side
-    if is_fixed or any(step.step == APPEND for step in side.steps):
+    if is_fixed or history.may_have_grown(side.steps):
         raise _cannot_gain_sites(side, other, len(absent), is_fixed=is_fixed)
     gvcf_blocks.refuse_uncalled(side, uncalled)
     absent = _without_respelt(side, other, absent, len(found.a_columns))

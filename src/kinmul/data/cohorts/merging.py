@@ -4,7 +4,7 @@ from collections import Counter
 from dataclasses import replace
 
 from kinmul.data import history, species
-from kinmul.data.cohorts.absent_steps import FILLED_SITES, declared_word
+from kinmul.data.cohorts.absent_steps import FILLED_SITES, MEAN_ZEROS, declared_word
 from kinmul.data.cohorts.batch_notes import WHY_DROPPED
 from kinmul.data.cohorts.batches import joined
 from kinmul.data.cohorts.reading import Reading
@@ -33,11 +33,14 @@ def merged(a: Source, b: Source, reading: Reading) -> Source:
     # What later commands need to know of the parts becomes the merged cohort's own steps.
     if declared := species.recorded(a.steps + b.steps):
         whole = whole.noting(declared.steps(whole.samples, whole.markers))
-    if "missing" in (declared_word(a.steps), declared_word(b.steps)):
-        whole = whole.after(ABSENT, "missing", {})
+    words = {declared_word(a.steps), declared_word(b.steps)}
+    if "missing" in words or words <= set(MEAN_ZEROS):
+        whole = whole.after(ABSENT, "missing" if "missing" in words else "ref", {})
     labelled = a if a.labels.markers else b
     kept = (step for step in labelled.steps if step.step in (COUNTS_FIRST, species.UNNAMED_CONTIGS))
     report = Counter(a.report) + Counter(b.report)
+    # Other dropped markers forbid filling in absent sites. A chromosome that has gone wholly is never filled.
+    del report["dropped_on_other_chromosomes"], report["dropped_on_excluded_chromosomes"]
     return replace(
         whole,
         name=f"the merge of {a.name} and {b.name}",

@@ -169,6 +169,8 @@ def _select(source: Source, reading: Reading) -> Source:
     if rows is not None and len(rows) < source.samples:
         source = source.take_samples(rows)
     if len(columns) < len(markers):
+        for chromosome, positions in source.left_out.items():
+            selection.places_left_out[chromosome].extend(positions)
         source = replace(source.take(columns), left_out=selection.places_left_out)
     if markers:
         selection.refuse_losses(source.name)
