@@ -107,6 +107,7 @@ CREATE TABLE jobs (
     protocol integer DEFAULT 0 NOT NULL,
     tiles_adopted integer DEFAULT 0 NOT NULL,
     users_clock double precision,
+    marker_lists bytea,
     CONSTRAINT jobs_state_check CHECK ((state = ANY (ARRAY['queued'::text, 'running'::text, 'done'::text, 'failed'::text, 'cancelled'::text])))
 )
 WITH (autovacuum_vacuum_scale_factor='0', autovacuum_vacuum_threshold='10000');
