@@ -161,6 +161,8 @@ def verify(
 
     def own_files(*, autosomal: bool) -> tuple[Source, Source]:
         nonlocal prepared
+        if autosomal and all_chromosomes and not autosomes:  # a given option replaces the recorded one
+            prepared = replace(prepared, reading=replace(prepared.reading, autosomes_if_known=False))
         prepared, sources = preparing.read(prepared, record, autosomal=autosomal and not all_chromosomes)
         return sources[0], sources[-1]
 
