@@ -402,7 +402,7 @@ POLICIES = {
     ),
     "late work is repeated": (
         "job.py",
-        "self._lateness.mark_late_runs(self.report_delay_s() * (1 + 2 * REPORT_SHARE) + lag_s)",
+        "self._lateness.mark_late_runs(delay_s + rounds * max(self._product_s, self._lateness.product_s))",
         "pass",
         "its_share",
     ),
@@ -429,6 +429,13 @@ POLICIES = {
     "a common cause": ("policies/lateness.py", "if rare or age_s", "if True or age_s", "slow_together"),
     "the pace is measured": ("policies/lateness.py", "pace.update()", "pass", "than_its_forecast"),
     "a first task may fetch": ("policies/lateness.py", " + run.cold * self._fetch_s", "", "fetch_its_inputs"),
+    "new bands take time": ("job.py", "NEW_TILES = 4", "NEW_TILES = 0", "time_for_new_bands"),
+    "unless the job is short": (
+        "job.py",
+        "min(self._rounds_for_bands, ",
+        "max(self._rounds_for_bands, ",
+        "make_up_for",
+    ),
     "hung tasks are given up": (
         "policies/lateness.py",
         "HUNG_S = 120.0",

@@ -9,7 +9,9 @@ import pytest
 from msgspec.structs import replace
 
 from kinmul.analyses.above import AboveReducer
-from kinmul.planning import planner
+from kinmul.analyses.kinship import KinshipReducer
+from kinmul.analyses.sampling import Sampling
+from kinmul.planning import costs, planner
 from kinmul.planning.memory import LARGEST_SEGMENT
 from kinmul.planning.plan import Request
 from kinmul.protocol.tasks import Check, Decode, Multiply
@@ -175,6 +177,35 @@ def test_a_first_task_may_take_time_to_fetch_its_inputs():
         worker.inputs_at = 2 * world.timing.first_fetch_s
     world.run()
     assert not repeats(world)
+
+
+def sampled_job(samples=100_000, markers=175_000, share=0.05):
+    sampling, a = Sampling(bits=90, lam=1, mu=1, lines=(), share=share), cohort(samples, markers)
+    request = Request(a=a, b=a, reducer=KinshipReducer(0.0884, within=True), sampling=sampling)
+    return Timed(planner.plan(request, pool(6)), pool(6))
+
+
+@pytest.mark.parametrize("slowness", [1, 4])
+def test_a_sampled_task_may_take_time_for_new_bands(slowness):
+    """They take longer too where everything is slower than was forecast."""
+    world = sampled_job()
+    usual_s, start_s = world.timing.product_s, slowness * world.job.remaining_s / 4
+    extra_s = 3 * costs.new_bands_s(world.plan, costs.Capacity.of(pool(6)))
+    slow_down(world.workers.values(), slowness)
+    world.at(start_s, slow_down, world.groups[0][:1], slowness * (1 + extra_s / usual_s))
+    world.at(start_s + slowness * usual_s, slow_down, world.groups[0][:1], slowness)
+    counts = []
+    for when_s in start_s, start_s + 2 * slowness * extra_s:
+        world.at(when_s, lambda: counts.append(repeats(world)))
+    world.run()
+    assert counts[0] == counts[1]
+
+
+def test_a_sampled_job_waits_for_bands_only_while_it_has_time_to_make_up_for_that():
+    """With a million markers, new bands take longer than this whole job. Half of its workers hang."""
+    healthy_s, world = sampled_job(20_000, 1_000_000, 0.01).run(), sampled_job(20_000, 1_000_000, 0.01)
+    slow_down(world.groups[0][:3], 10_000, between=(healthy_s / 2, math.inf))
+    assert world.run() < 3 * healthy_s
 
 
 @pytest.mark.parametrize(("options", "size"), [({}, 6), ({"scheme": "uncoded"}, 3)], ids=["spare", "uncoded"])

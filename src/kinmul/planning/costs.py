@@ -198,6 +198,12 @@ def timing_for(plan: Plan, capacity: Capacity, discount: float = 1) -> Timing:
     return Timing(product_s, check_s, 2 * rows * row_bytes(plan.markers) / link + 0.1)
 
 
+def new_bands_s(plan: Plan, capacity: Capacity) -> float:
+    """What a sampled product, or its check, takes longer on a worker to which both its bands are new."""
+    row_s = plan.markers * GATHER / capacity.core_rate + row_bytes(plan.markers) / capacity.link_bytes_s
+    return sum(plan.tile_shape) * row_s if plan.sampling else 0
+
+
 def connecting_s(plan: Plan) -> float:
     """What a textbook code's decoder may need, to open a connection to each worker that has replied.
 

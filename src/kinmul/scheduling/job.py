@@ -48,6 +48,7 @@ LONGEST_BATCH_S = 2.0  # about what a lost task costs
 OWNER_SHARE = 0.1  # of its core, that a long job should leave its owner to need. It has other jobs too
 # A job with more time left waits to hear whether a silent worker is down. The second is beside idle workers.
 HURRY_S, HURRY_IF_IDLE_S = 1.0, 10.0
+NEW_TILES = 4  # with new bands, that a task of a sampled job may have to wait for
 
 
 class JobScheduler:
@@ -81,6 +82,9 @@ class JobScheduler:
         self._stalled: dict[Stripe, None] = {}  # they lack a worker, and are tried again as time passes
         timing = costs.timing(plan, live)
         self._product_s, state.spare_slowness = timing.product_s, costs.spare_slowness(plan, timing)
+        self._rounds_for_bands = (
+            NEW_TILES * costs.new_bands_s(plan, costs.Capacity.of(live)) / timing.product_s
+        )
         state.all_check = costs.outruns_spares(plan, timing)
         state.with_parity = plan.systematic and costs.parity_pays(plan, timing, typical.threads)
         self._lateness = Lateness(state, 2 * timing.product_s, 2 * timing.check_s, 2 * timing.first_fetch_s)
@@ -255,7 +259,11 @@ class JobScheduler:
     def _time_passed(self, lag_s: float) -> None:
         state = self.state
         # Workers still go by the delay of their last assignment, when the job had longer to go.
-        self._lateness.mark_late_runs(self.report_delay_s() * (1 + 2 * REPORT_SHARE) + lag_s)
+        delay_s = self.report_delay_s() * (1 + 2 * REPORT_SHARE) + lag_s
+        # A task may have new bands to fetch and prepare, but so would its substitute. That is waited for
+        # while the job has time to make up for it. A round counts at its measured pace, with its fetching.
+        rounds = min(self._rounds_for_bands, self.remaining_s / self._product_s / costs.BATCH_SHARE)
+        self._lateness.mark_late_runs(delay_s + rounds * max(self._product_s, self._lateness.product_s))
         self._links.expire()
         self._links.changed |= self._probing.look(self._links.failing)
         if not self._probing.in_use:

@@ -53,6 +53,11 @@ class Lateness:
         self._paces: dict[tuple[str, bool], Pace] = {}
         self.hung: set[Slot] = set()  # that answer but never ended a task, since a tile was last verified
 
+    @property
+    def product_s(self) -> float:
+        """How long a round of products usually takes, or 0 if none has been judged yet."""
+        return pace.usual_s if (pace := self._paces.get(("product", False))) else 0
+
     def observe(self, run: Run, worked_s: float) -> None:
         """Call it before the run is marked as finished. It may have begun long before it was known to."""
         undisturbed = not (run.slot.outranked or run.excused_until or run.in_idle_time)
