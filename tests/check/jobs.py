@@ -58,6 +58,7 @@ class Job:
     minimum: float | None = None
     copies: int = 0  # of one sample, at the start of each cohort. Every ninth sample is then one too
     twins: bool = False  # every 40th sample of each cohort is the same person
+    outliers: int = 0  # samples of A, from its second, that lack four fifths of their calls
     form: Form | None = None  # for the kernel, where it would choose another for such small blocks
     spans: bool = False  # the plan splits the markers
     rate: float = 0  # at which a sampled screen draws common variants
@@ -129,6 +130,8 @@ JOBS |= {
     "sampled spans": replace(JOBS["screen parity"], markers=70_001, rate=0.1, spans=True),
     "sampled too few": replace(JOBS["screen parity"], rate=0.002),
     "sampled crowded": replace(JOBS["crowded"], rate=0.5),
+    "sampled outliers": replace(JOBS["screen parity"], minimum=0.3, rate=0.4, outliers=6),
+    "screen outliers": replace(JOBS["screen parity"], outliers=6),
     "sampled above": replace(JOBS["above"], minimum=10_500, rate=0.3),
     "sampled above most": replace(JOBS["above most"], rate=0.3),
 }
@@ -297,6 +300,8 @@ def _draw(job: Job, samples: int) -> np.ndarray:
         codes.reshape(samples, -1)[::40] = np.random.default_rng(0).binomial(2, job.frequency, job.markers)
     if job.missing:
         codes[draws % 16 == 0] = 3
+    if samples == SAMPLES[0]:
+        codes.reshape(samples, -1)[1 : 1 + job.outliers, job.markers // 5 :] = 3
     return codes.reshape(samples, job.markers)
 
 

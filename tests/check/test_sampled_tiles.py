@@ -167,6 +167,7 @@ async def test_once_its_bands_are_prepared_a_tile_needs_no_whole_chunk(job, suff
     [
         ("sampled", 1),
         ("sampled above", 1),
+        ("sampled outliers", 1),  # they pass any screen, but are quicker to count than five products are
         ("sampled too few", 2),
         ("sampled above most", 2),
         ("sampled crowded", 6),

@@ -106,7 +106,8 @@ def rig_of(monkeypatch, tmp_path_factory):
 
 
 @pytest.mark.parametrize(
-    ("job", "completed"), [("screen", 0), ("screen parity", 0), ("crowded", 4), ("crowded textbook", 2)]
+    ("job", "completed"),
+    [("screen", 0), ("screen parity", 0), ("screen outliers", 0), ("crowded", 4), ("crowded textbook", 2)],
 )
 async def test_only_crowded_tiles_get_all_products_and_an_unscreened_plan_gives_the_same_bits(
     job, completed, rig_of, monkeypatch

@@ -16,22 +16,33 @@ from kinmul.analyses.interface import ExactTile
 from kinmul.arithmetic import kernel
 
 _STEP = 1 << 16  # pairs at a time, so that the temporaries stay in the cache
-# Two machines recount a pair in about the time that the other products take for so many entries.
+# Two machines recount a pair in about the time that one product takes for so many entries.
 ENTRIES_PER_RECOUNT = 64
 
 
 def pays(minimum: float | None, markers: int, missing_share: float) -> bool:
-    """Whether few pairs of strangers would survive. A wrong guess costs only time.
+    """Whether few pairs of strangers would survive. A wrong guess costs only time."""
+    return minimum is not None and missing_share < _bearable(minimum, markers)
 
-    Their kinship is under 2 / √markers in 49 cases of 50, and the bound adds the share of missing calls.
+
+def _bearable(minimum: float, markers: int) -> float:
+    """The share of missing calls, which the bound adds to a kinship, at which strangers begin to survive.
+
+    Their kinship is under 2 / √markers in 49 cases of 50.
     """
-    return minimum is not None and minimum > 2 / math.sqrt(markers) + missing_share
+    return minimum - 2 / math.sqrt(markers)
 
 
-def most_survivors(tile: ExactTile) -> int:
-    """Beyond this the other products are quicker. They also pay for each row, which counts in a thin tile."""
+def most_survivors(tile: ExactTile, products: int) -> int:
+    """Beyond this, so many more products are quicker. They also pay for each row, as a thin tile shows."""
     height, width = len(tile.rows), len(tile.columns)
-    return height * width // ENTRIES_PER_RECOUNT + 2 * (height + width)
+    return products * height * width // ENTRIES_PER_RECOUNT + 2 * (height + width)
+
+
+def could_rule_out(tile: ExactTile, pairs: NDArray[np.intp], minimum: float | None) -> int:
+    """Counts the pairs for which this screen `pays`. Samples that lack many calls pass it with everybody."""
+    called = sum(side[:, :3].sum(axis=1)[own] for side, own in zip(tile.counts, pairs.T, strict=True))
+    return int(np.count_nonzero(1 - called / (2 * tile.markers) < _bearable(minimum or 0, tile.markers)))
 
 
 def survivors(

@@ -56,16 +56,18 @@ async def _by_all_markers(
 async def _recount_sampled(
     context: JobContext, tile: ExactTile, threads: Threads, effort: Effort
 ) -> NDArray[np.integer] | None:
-    reducer, drawn = context.plan.reducer, await sampled.drawn(context, effort)
+    plan, reducer, drawn = context.plan, context.plan.reducer, await sampled.drawn(context, effort)
     margins = [await sampled.margins(context, *each, effort) for each in enumerate((tile.rows, tile.columns))]
 
     def survivors() -> NDArray[np.intp] | None:
         criterion = reducer.criterion()
         assert criterion
         mirrored = reducer.within and tile.rows == tile.columns  # so only half of them will be recounted
-        most = screen.most_survivors(tile) * (1 + mirrored)
-        pairs = kernel.reaching(tile.products[0], drawn.bars(margins, criterion.least), most)
-        if pairs is None or not reducer.within:
+        few, many = (screen.most_survivors(tile, n) * (1 + mirrored) for n in (1, plan.most_products - 1))
+        pairs = kernel.reaching(tile.products[0], drawn.bars(margins, criterion.least), many)
+        if pairs is None or (len(pairs) > few and screen.could_rule_out(tile, pairs, reducer.minimum) > few):
+            return None
+        if not reducer.within:
             return pairs
         return np.asarray(pairs[pairs[:, 0] + tile.rows.start < pairs[:, 1] + tile.columns.start])
 
@@ -82,7 +84,8 @@ async def recount(
     plan = context.plan
     if plan.rounding:
         return await _recount_matrix(context, tile, threads, effort)
-    minimum, within, most = plan.reducer.minimum or 0, plan.reducer.within, screen.most_survivors(tile)
+    minimum, within = plan.reducer.minimum or 0, plan.reducer.within
+    most = screen.most_survivors(tile, plan.most_products - 1 - bool(plan.sampling))
     pairs = await context.equipment.tile_threads.run(
         effort,
         lambda: screen.survivors(tile, minimum, has_missing=plan.has_missing, within=within, most=most),
