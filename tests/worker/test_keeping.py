@@ -99,6 +99,19 @@ def test_neighbours_hold_a_chunk_once_and_each_keeps_it_by_its_own_bound(tmp_pat
     assert second.read(digest(chunk)) == chunk
 
 
+def test_neighbours_share_the_room_of_a_file_for_as_long_as_both_have_it(tmp_path):
+    folders, chunks = [tmp_path / name for name in "ab"], {digest(c): c for c in (b"a" * 100, b"b" * 100)}
+    first, second = (DiskCache(folder, 150, lambda: folders) for folder in folders)
+    for name, chunk in chunks.items():
+        first.write(name, chunk)
+        assert second.has(name)
+        first.expire(60)
+    assert all(cache.holds(name) for cache in (first, second) for name in chunks)
+    first.expire(-1)
+    second.expire(60)
+    assert len(list(folders[1].iterdir())) == 1
+
+
 def test_a_neighbour_that_starts_later_is_found(tmp_path, monkeypatch):
     monkeypatch.setattr(caches, "LISTED_FOR_S", 0)
     early = DiskCache(tmp_path / "early", 150, lambda: tmp_path.glob("late"))

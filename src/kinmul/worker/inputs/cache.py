@@ -2,10 +2,12 @@
 
 import contextlib
 import os
+import random
 import threading
 import time
 from collections import OrderedDict
 from collections.abc import Callable, Hashable, Iterable
+from functools import partial
 from pathlib import Path
 from typing import Generic, TypeVar
 
@@ -13,6 +15,7 @@ from kinmul.data.chunks import Bytes, expand
 from kinmul.data.chunks import digest as digest_of
 
 LISTED_FOR_S = 1.0  # after which a cache looks again who its neighbours are
+RECOUNTED_FILES = 1024  # at each expiry
 
 K = TypeVar("K", bound=Hashable)
 V = TypeVar("V")
@@ -75,9 +78,14 @@ class Recent(Generic[K, V]):
             if key in self._entries:
                 self._entries.move_to_end(key, last=False)
 
-    def size_of(self, key: K) -> int | None:
+    def reweigh(self, key: K, size: Callable[[V], int]) -> None:
+        """Changes an entry's size, which does not count as a use."""
         with self._lock:
-            return self._entries[key][1] if key in self._entries else None
+            if key in self._entries:
+                value, before, used_at = self._entries[key]
+                self._entries[key] = value, size(value), used_at
+                self._size += size(value) - before
+                self.resize(self._limit)
 
     def keys(self) -> list[K]:
         with self._lock:
@@ -95,6 +103,10 @@ def stored_name(digest: str) -> str:
     return f"{digest}.stored"
 
 
+def _share(size: int, links: int) -> int:
+    return size // max(1, links)
+
+
 class DiskCache:
     """Nothing here is synced or trusted: a file is hashed whenever it is read, and a bad one is a miss.
 
@@ -103,6 +115,7 @@ class DiskCache:
 
     `neighbours` names the other caches of this machine. A file of theirs is taken over as a hard link, so
     each worker keeps its own bound and its own expiry, and the disk and the page cache hold the bytes once.
+    Such a file counts against the bound only with this worker's share of it.
     """
 
     def __init__(self, directory: Path, limit: int, neighbours: Callable[[], Iterable[Path]] = tuple) -> None:
@@ -111,12 +124,18 @@ class DiskCache:
         self._find_neighbours = neighbours
         self._neighbours: list[Path] = []
         self._listed_until = 0.0
-        self._files: Recent[str, bool] = Recent(limit, self._remove)
+        self._files: Recent[str, int] = Recent(limit, self._remove)  # with their whole sizes
         for entry in sorted(os.scandir(directory), key=lambda entry: entry.stat().st_mtime):
-            self._files.put(entry.name, True, entry.stat().st_size, entry.stat().st_mtime)
+            self._files.put(entry.name, entry.stat().st_size, entry.stat().st_size, entry.stat().st_mtime)
 
     def expire(self, age_s: float) -> None:
+        """Also counts the shares anew, since neighbours may have dropped or taken over some files."""
         self._files.expire(age_s)
+        names = self._files.keys()
+        for name in random.sample(names, min(len(names), RECOUNTED_FILES)):
+            with contextlib.suppress(OSError):
+                links = os.stat(f"{self.directory}/{name}").st_nlink
+                self._files.reweigh(name, partial(_share, links=links))
 
     @property
     def neighbours(self) -> list[Path]:
@@ -135,7 +154,7 @@ class DiskCache:
 
     def holds(self, name: str) -> bool:
         """Whether the file is here already. Unlike `has`, this makes no system call."""
-        return bool(self._files.get(name))
+        return self._files.get(name) is not None
 
     def has(self, *names: str) -> bool:
         """Whether one of these files is here, or could be taken over from a neighbour just now."""
@@ -145,7 +164,7 @@ class DiskCache:
 
     def name_of(self, digest: str, size: int) -> str:
         """Returns the file that has a chunk's `size` packed bytes, or else the one that would get them."""
-        is_stored_packed = not self.holds(digest) and self._files.size_of(stored_name(digest)) == size
+        is_stored_packed = not self.holds(digest) and self._files.get(stored_name(digest)) == size
         return stored_name(digest) if is_stored_packed else digest
 
     def read(self, digest: str) -> Bytes | None:
@@ -182,13 +201,14 @@ class DiskCache:
         except OSError:
             self._remove(draft)
         else:
-            self._files.put(digest, True, len(data), used_at)
+            self._files.put(digest, len(data), len(data), used_at)
 
     def _link(self, neighbour: Path, digest: str) -> bool:
         try:
             # Most calls miss, and building two Paths would take longer than that.
             os.link(f"{neighbour}/{digest}", f"{self.directory}/{digest}")
-            self._files.put(digest, True, (self.directory / digest).stat().st_size)
+            found = os.stat(f"{self.directory}/{digest}")
+            self._files.put(digest, found.st_size, _share(found.st_size, found.st_nlink))
         except OSError:
             return False
         return True
