@@ -1,5 +1,7 @@
 """One faulty machine cannot make a sampled screen lose a pair: not a maker, a coordinator or a checker."""
 
+import dataclasses
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -82,6 +84,20 @@ async def test_a_faulty_maker_is_caught_and_blamed(job, fault, tmp_path, monkeyp
     assert await rig.audit(0) == ("wrong" if "margins" in fault else "short")  # which names the reply
 
 
+@pytest.mark.parametrize("job", JOB_NAMES)
+@pytest.mark.parametrize("role", ["maker", "checker"])
+async def test_a_worker_that_misreads_its_rows_fails_the_check_in_either_role(job, role, tmp_path):
+    rig = await started(job, tmp_path)
+    drill = rig.equipment.inputs._drill
+    drill.name = "misread" * (role == "maker")
+    await rig.make_tiles()
+    forget_what_the_maker_knew(rig)
+    drill.name = "misread" * (role == "checker")
+    assert await rig.check(0) == "wrong"
+    if role == "maker":
+        assert await rig.audit(0) == "short"  # which names the reply
+
+
 def _lower_margins(table):
     return replace(
         table, lines=tuple(replace(x, margins=tuple(u - (1 << 22) for u in x.margins)) for x in table.lines)
@@ -135,12 +151,36 @@ async def test_nor_is_a_chunk_that_has_rotted_in_memory_when_its_file_is_lost(tm
     await rig.make_tiles()
     assert await rig.check(0) == "done"
     digest = (await rig.context.sides())[0].digests[0]
-    (rig.folder / "cache" / digest).unlink()
-    known = rig.equipment.inputs.memory.get(digest)
-    known.data = bytearray(known.data)
-    known.data[5] ^= 1
+    rotten = bytearray((file := rig.folder / "cache" / digest).read_bytes())
+    file.unlink()
+    rotten[5] ^= 1
+    rig.equipment.inputs.memory.remember(digest, rotten)
     with pytest.raises(Unavailable, match="rotted"):
         await rig.check(0)
+
+
+async def test_a_band_whose_file_is_rotten_is_fetched_again_and_never_sketched(tmp_path, monkeypatch):
+    rig = await started("sampled", tmp_path)
+    await rig.make_tiles()
+    digest, fetched = (await rig.context.sides())[0].digests[0], []
+    sound = (file := rig.folder / "cache" / digest).read_bytes()
+    file.write_bytes(sound[:5] + bytes([sound[5] ^ 1]) + sound[6:])
+
+    async def fetch(cohort, wanted, routes):
+        fetched.append(wanted)
+        return sound
+
+    monkeypatch.setattr(rig.equipment.inputs, "_for_use", fetch)
+    assert await rig.check(0) == "done" and fetched == [digest] and file.read_bytes() == sound
+
+
+async def test_a_band_is_not_sketched_if_its_missing_calls_went_uncounted(tmp_path):
+    rig = await started("sampled parity", tmp_path)
+    await rig.make_tiles()
+    source = (await rig.context.sides())[0]
+    source = dataclasses.replace(source, cohort=replace(source.cohort, missing=0))
+    with pytest.raises(KinmulError, match="went uncounted"):
+        await rig.equipment.inputs.load_band(source, [0], Effort(0), rig.equipment.tile_threads)
 
 
 @pytest.mark.parametrize("job", ["sampled", "sampled above"])

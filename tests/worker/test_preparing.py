@@ -15,9 +15,7 @@ class Bands:
     def __init__(self):
         gate, self.kept, self.begun, self.released = Gate(2), {}, [], asyncio.Event()
         self.context = SimpleNamespace(
-            plan=SimpleNamespace(sampling=None),
-            preparing=defaultdict(asyncio.Lock),
-            tile_turn=lambda effort, **_: gate.turn(effort.rank),
+            preparing=defaultdict(asyncio.Lock), tile_turn=lambda effort, **_: gate.turn(effort.rank)
         )
 
     async def _make(self, band, _):
@@ -27,7 +25,7 @@ class Bands:
 
     def tile(self, *bands):
         needs = [Need(band, self.kept.get, partial(self._make, band)) for band in bands]
-        return asyncio.create_task(prepare(self.context, needs, (), Effort(0)))
+        return asyncio.create_task(prepare(self.context, needs, Effort(0)))
 
 
 async def settle():

@@ -3,14 +3,15 @@
 `inequalities.py` has the rule. As in `pairs.py`, this need not pass the same pairs as the maker.
 """
 
+import os
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
+from functools import lru_cache
 
 import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
-from xxhash import xxh3_64_intdigest
 
 from kinmul.check import freivalds, inequalities
 from kinmul.check.freivalds import TRIALS, Sketch
@@ -22,6 +23,7 @@ MOST_MARKERS = 1 << 24
 _LARGEST = 1 << 28  # that P can be in size, with so many markers
 _RAISED = 3 << 14  # is added to a packed tile, so that most of its entries have 16 bits
 _WORD, _LINE = 7, 64  # as in c/sampled.c
+_SECRET = os.urandom(32)  # from which the checksums' weights follow
 _SHIFTS = np.array([0, 2, 4, 6], np.uint8)
 
 Parts = Sequence[NDArray[np.uint8]]
@@ -39,7 +41,7 @@ class Band(Sketch):
 
     def has_rows(self, span: int, own: NDArray[np.intp], rows: NDArray[np.uint8]) -> bool:
         """Whether these are the band's rows `own`, at that span of the markers."""
-        return np.array_equal(checksums(rows), self.checksums[span, own])
+        return np.array_equal(checksums([np.ascontiguousarray(rows)]), self.checksums[span, own])
 
 
 class Draw:
@@ -135,7 +137,7 @@ class Sampler:
         if markers not in self._spans:
             self._spans[markers] = Sums(self._weights, self._draw.goal.codings, int(drawn.sum()))
         self._read[rows] = True
-        self._checksums[markers][rows] = checksums(row for part in parts for row in part)
+        self._checksums[markers][rows] = checksums(parts)
         self._totals[rows] += add_terms(parts, self._draw._terms[span])
         self._spans[markers].add(first, [gather(parts, drawn)])
 
@@ -165,8 +167,19 @@ def survivors(entries: NDArray[np.integer], left: Band, right: Band) -> NDArray[
     )
 
 
-def checksums(rows: Iterable[NDArray[np.uint8]]) -> NDArray[np.uint64]:
-    return np.array([xxh3_64_intdigest(row.data) for row in rows], np.uint64)
+def checksums(parts: Parts) -> NDArray[np.uint64]:
+    """One changed word always changes a row's checksum. Several cancel with probability at most 2⁻³²."""
+    width = parts[0].shape[1]
+    weights, found = _word_weights(width // 4 + 1), np.empty(sum(map(len, parts)), np.uint64)
+    if path() == "numpy":
+        return np.concatenate([np.pad(p, ((0, 0), (0, 4 - width % 4))).view("<u4") @ weights for p in parts])
+    call("weigh_rows", row_starts(parts), len(found), width, weights, found)
+    return found
+
+
+@lru_cache(8)
+def _word_weights(count: int) -> NDArray[np.uint64]:
+    return np.frombuffer(blake3(_SECRET).digest(8 * count), np.uint64) | np.uint64(1)
 
 
 def add_terms(parts: Parts, terms: NDArray[np.int32]) -> NDArray[np.int64]:

@@ -37,6 +37,19 @@ __attribute__((target("bmi2,popcnt"))) void gather_rows(const uint8_t *const *ro
     }
 }
 
+/* Σ weight · word of each row, in words of 32 bits, of which zeros fill up the last. */
+__attribute__((target("avx2"), optimize("O3"))) void weigh_rows(const uint8_t *const *rows, int64_t height,
+                                                                int64_t width, const uint64_t *weights,
+                                                                uint64_t *out) {
+    for (int64_t row = 0; row < height; row++) {
+        uint32_t word = 0;
+        memcpy(&word, rows[row] + width / 4 * 4, width % 4);
+        uint64_t sum = word * weights[width / 4];
+        for (int64_t i = 0; i < width / 4; i++) memcpy(&word, rows[row] + 4 * i, 4), sum += word * weights[i];
+        out[row] = sum;
+    }
+}
+
 #define AVX512 __attribute__((target("avx512bw")))
 
 /* Sums the terms of one LINE of each of 16 rows. The words are transposed, so that a vector has the same 16

@@ -72,12 +72,6 @@ class Recent(Generic[K, V]):
             if key in self._entries:
                 self._size -= self._entries.pop(key)[1]
 
-    def demote(self, key: K) -> None:
-        """Makes it the next to be evicted."""
-        with self._lock:
-            if key in self._entries:
-                self._entries.move_to_end(key, last=False)
-
     def reweigh(self, key: K, size: Callable[[V], int]) -> None:
         """Changes an entry's size, which does not count as a use."""
         with self._lock:

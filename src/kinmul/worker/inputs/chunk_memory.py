@@ -9,7 +9,7 @@ import asyncio
 import contextlib
 import time
 from collections import deque
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -61,11 +61,6 @@ class ChunkMemory:
             await asyncio.to_thread(self._write, digest)
         if self._evicted:
             await asyncio.to_thread(self._write_evicted)
-
-    def demote(self, digests: Iterable[str]) -> None:
-        """These leave first, once room is needed."""
-        for digest in digests:
-            self._recent.demote(digest)
 
     def discard(self, digest: str) -> None:
         self._recent.discard(digest)

@@ -109,6 +109,8 @@ class Inputs:
         self._making = [asyncio.Lock() for _ in self._reading]
         self._noting = [asyncio.Lock() for _ in self._reading]
         self._prefetching = WeakValueDictionary[tuple[object, ...], asyncio.Lock]()
+        self._joining = [asyncio.Lock() for _ in self._reading]
+        self._joined: WeakValueDictionary[tuple[object, ...], Packed] = WeakValueDictionary()  # while in use
         self._wanted: set[str] = set()  # of those that are arriving, the ones that a task here will use
         self._offers: set[asyncio.Task[None]] = set()
 
@@ -191,18 +193,56 @@ class Inputs:
         """
         if not indices:
             return np.empty((0, chunks.row_bytes(len(markers))), np.uint8)
-        band, step = await self.on_disk(source, indices, markers), chunks.chunk_rows(source.cohort.markers)
+        band, step = await self._band(source, indices), chunks.chunk_rows(source.cohort.markers)
         rows = np.arange(band.height) if rows is None else rows
         joined, unread = await threads.run(effort, partial(band.read, markers, rows))
         for at in unread:  # evicted or rotten, or the disk is full
             whole, own = await self._chunk(source, indices[at]), rows // step == at
             joined[own] = whole[rows[own] % step, marker_spans.columns_of(markers)]
-            await threads.run(effort, partial(self._put_on_disk, source, indices[at], whole, markers, True))
+            await threads.run(effort, partial(self._put_on_disk, source, indices[at], whole, again=True))
             self._bands.discard((source.cohort.digest, *indices))  # the file may have another name now
         return self._drill.read(joined)
 
-    async def on_disk(self, source: Input, indices: Sequence[int], markers: range) -> marker_spans.Band:
-        """Readies these chunks for `load_span`, which is cheapest while they are in memory."""
+    async def load_band(
+        self, source: Input, indices: Sequence[int], effort: Effort, threads: Threads
+    ) -> Packed:
+        """These chunks end to end, each just compared with its hash. They are then ready for `load_span`.
+
+        A worker's threads wait for the interpreter after each call that releases it. So this makes few calls,
+        and tasks that want one band at the same time share it.
+        """
+        cohort, key = source.cohort, (source.cohort.digest, *indices)
+        step, width = chunks.chunk_rows(cohort.markers), chunks.row_bytes(cohort.markers)
+        heights = [(source.digests[index], min(step, cohort.samples - index * step)) for index in indices]
+
+        def read() -> tuple[Packed, list[int]]:
+            files, unread = marker_spans.Files(self._disk, heights, width), []
+            joined = files.read(range(cohort.markers), np.arange(files.height))
+            checksums = marker_spans.checksums_of(joined)  # first, so that the hashes vouch for them too
+            is_miscounted = not cohort.missing and _uncalled(joined) > len(joined) * (-cohort.markers % 4)
+            for at, (digest, _) in enumerate(heights):
+                rows = slice(at * step, (at + 1) * step)
+                if is_miscounted or chunks.digest(joined[rows].ravel().data) != digest:
+                    unread.append(at)
+                else:
+                    self._note(digest, width, checksums[rows])
+            return joined, unread
+
+        def fill(joined: Packed, places: list[int], found: list[Packed]) -> None:
+            for at, whole in zip(places, found, strict=True):
+                joined[rows := slice(at * step, (at + 1) * step)] = whole
+                self._put_on_disk(source, indices[at], joined[rows])
+
+        async with self._joining[indices[0] // len(indices) % len(self._joining)]:
+            if (joined := self._joined.get(key)) is None:
+                joined, unread = await threads.run(effort, read)
+                if unread:  # they are only in memory, compressed, evicted or rotten
+                    found = await asyncio.gather(*(self._chunk(source, indices[at]) for at in unread))
+                    await threads.run(effort, partial(fill, joined, unread, found))
+                self._joined[key] = joined
+        return self._drill.read(joined)
+
+    async def _band(self, source: Input, indices: Sequence[int]) -> marker_spans.Band:
         if band := self._bands.get(key := (source.cohort.digest, *indices)):
             return band
         known, width = {}, chunks.row_bytes(source.cohort.markers)
@@ -210,25 +250,27 @@ class Inputs:
             async with self._noting[index % len(self._noting)]:
                 if (checksums := self._checksums.get((source.digests[index], width))) is None:
                     whole = await self._chunk(source, index)
-                    checksums = await asyncio.to_thread(
-                        self._put_on_disk, source, index, whole, markers, False
-                    )
+                    checksums = await asyncio.to_thread(self._put_on_disk, source, index, whole)
             known[index] = source.digests[index], checksums
         band = marker_spans.Band(self._disk, [known[index] for index in indices], width)
         self._bands.put(key, band, band.size)
         return band
 
     def _put_on_disk(
-        self, source: Input, index: int, whole: Packed, markers: range, again: bool
+        self, source: Input, index: int, whole: Packed, *, again: bool = False
     ) -> marker_spans.Checksums:
         checksums, digest = marker_spans.checksums_of(whole), source.digests[index]
         self.verify(source, {index: whole})
         if again or not self._disk.has(self._disk.name_of(digest, whole.size)):
             self._disk.write(digest, whole.ravel().data)
-        self._checksums.put((digest, whole.shape[1]), checksums, checksums.nbytes + 500)
-        if len(markers) < source.cohort.markers and self._disk.has(digest, stored_name(digest)):
-            self.memory.discard(digest)  # a job that takes the markers in spans reads no chunk twice
+        self._note(digest, whole.shape[1], checksums)
         return checksums
+
+    def _note(self, digest: str, width: int, checksums: marker_spans.Checksums) -> None:
+        """From now on the chunk is read from the disk, so it need not take up memory."""
+        self._checksums.put((digest, width), checksums, checksums.nbytes + 500)
+        if self._disk.holds(digest) or self._disk.holds(stored_name(digest)):
+            self.memory.discard(digest)
 
     async def whole(self, source: Input, digest: str) -> Bytes:
         """An object that is stored with a cohort and is not one of its chunks. Every worker will want it."""
@@ -248,7 +290,7 @@ class Inputs:
             known, checksum = self.memory.get(digest) or Remembered(data), xxh3_64_intdigest(data)
             found = known.verified
             if found is None or found.checksum != checksum:
-                found = Verified(checksum, int(count_codes(packed.reshape(1, -1))[0, 3]))
+                found = Verified(checksum, _uncalled(packed))
                 if chunks.digest(data) != digest:  # last, so that it also vouches for those two figures
                     self.memory.discard(digest)
                     raise Unavailable(f"a chunk of cohort {cohort.id} has rotted in a worker's memory")
@@ -428,3 +470,8 @@ class Inputs:
         self._wanted.discard(digest)
         with contextlib.suppress(KinmulError, asyncio.CancelledError):  # whoever still waits hears of it
             self._arriving.pop(digest).result()
+
+
+def _uncalled(packed: Packed) -> int:
+    """Counts the missing calls, with the codes that fill up the rows."""
+    return int(count_codes(packed.reshape(1, -1))[0, 3])

@@ -41,30 +41,42 @@ def columns_of(markers: range) -> slice:
     return slice(markers.start // 4, row_bytes(markers.stop))
 
 
-class Band:
+class Files:
     """Some chunks end to end. Reading them takes no Python for each, or threads would wait for its lock."""
 
-    def __init__(self, disk: DiskCache, chunks: Sequence[tuple[str, Checksums]], width: int) -> None:
-        names = (disk.name_of(digest, len(sums) * width) for digest, sums in chunks)
+    def __init__(self, disk: DiskCache, heights: Sequence[tuple[str, int]], width: int) -> None:
+        """`heights` has each chunk's digest and rows. All but the last are full."""
+        names = (disk.name_of(digest, height * width) for digest, height in heights)
         paths = np.array([os.fsencode(f"{disk.directory}/{name}\0") for name in names])
-        self._paths, self._path_bytes, self._width = paths.tobytes(), paths.itemsize, width
-        self._step = len(chunks[0][1])  # all chunks but the last are full
-        self._checksums = np.concatenate([sums for _, sums in chunks])
-        self.height = len(self._checksums)
-        self.size = len(self._paths) + self._checksums.nbytes + 500
+        self.paths, self._path_bytes, self._width = paths.tobytes(), paths.itemsize, width
+        self.step, self.height = heights[0][1], sum(height for _, height in heights)
 
-    def read(self, markers: range, rows: Numbers) -> tuple[Packed, list[int]]:
-        """Returns these rows at whole spans of markers, and the places of the chunks that were unreadable."""
-        columns, (chunks, within) = columns_of(markers), np.divmod(rows.astype(np.int64), self._step)
+    def read(self, markers: range, rows: Numbers) -> Packed:
+        """Returns these rows untested, with zeros for what cannot be read."""
+        columns, (chunks, within) = columns_of(markers), np.divmod(rows.astype(np.int64), self.step)
         files, offsets = chunks * self._path_bytes, within * self._width + columns.start
         out = np.empty((len(rows), columns.stop - columns.start), np.uint8)
         if library.usable(out):
-            library.call("read_places", np.frombuffer(self._paths, np.uint8), files, offsets, *out.shape, out)
-        else:
-            out[:] = 0
-            for row, at, offset in zip(out, files, offsets, strict=True):
-                path = self._paths[at : at + self._path_bytes].rstrip(b"\0")
-                with contextlib.suppress(OSError), open(path, "rb", buffering=0) as file:
-                    os.preadv(file.fileno(), [row.data], offset)
+            library.call("read_places", np.frombuffer(self.paths, np.uint8), files, offsets, *out.shape, out)
+            return out
+        out[:] = 0
+        for row, at, offset in zip(out, files, offsets, strict=True):
+            path = self.paths[at : at + self._path_bytes].rstrip(b"\0")
+            with contextlib.suppress(OSError), open(path, "rb", buffering=0) as file:
+                os.preadv(file.fileno(), [row.data], offset)
+        return out
+
+
+class Band:
+    """Some chunks' files, with the checksums that were noted of them."""
+
+    def __init__(self, disk: DiskCache, chunks: Sequence[tuple[str, Checksums]], width: int) -> None:
+        self._files = Files(disk, [(digest, len(sums)) for digest, sums in chunks], width)
+        self._checksums = np.concatenate([sums for _, sums in chunks])
+        self.height, self.size = self._files.height, len(self._files.paths) + self._checksums.nbytes + 500
+
+    def read(self, markers: range, rows: Numbers) -> tuple[Packed, list[int]]:
+        """Returns these rows at whole spans of markers, and the places of the chunks that were unreadable."""
+        out = self._files.read(markers, rows)
         noted = self._checksums[rows, markers.start // SPAN_MARKERS : -(-markers.stop // SPAN_MARKERS)]
-        return out, sorted(set(chunks[(checksums_of(out) != noted).any(axis=1)].tolist()))
+        return out, sorted(set((rows[(checksums_of(out) != noted).any(axis=1)] // self._files.step).tolist()))

@@ -53,7 +53,7 @@ async def compute(
     size = product_bytes(plan, on_grid=gathering.is_tile(plan, task.point))
     with equipment.unsynced.claim(effort.rank) as claim:
         async with (
-            _prepared(context, task, needs, effort) if output else contextlib.nullcontext(),
+            _prepared(context, task, effort) if output else contextlib.nullcontext(),
             context.product_turn(effort, size),
             equipment.inputs.memory.making_room(size - crowded_bytes(plan)),
         ):
@@ -81,9 +81,7 @@ def _spans_read(context: JobContext, task: Multiply, side: int) -> list[range]:
 
 
 @contextlib.asynccontextmanager
-async def _prepared(
-    context: JobContext, task: Multiply, chunks: list[list[int]], effort: Effort
-) -> AsyncIterator[None]:
+async def _prepared(context: JobContext, task: Multiply, effort: Effort) -> AsyncIterator[None]:
     """Prepares a tile's bands while the products before it run. Not much sooner, or they might be evicted.
 
     An urgent product does not queue behind those.
@@ -94,7 +92,7 @@ async def _prepared(
     async with (
         context.equipment.next_products.turn(effort.rank, 1 / 4) if queues else contextlib.nullcontext()
     ):
-        await preparing.prepare(context, needs, chunks, effort)
+        await preparing.prepare(context, needs, effort)
         yield
 
 

@@ -19,19 +19,13 @@ class Need(NamedTuple):
     make: Callable[[Effort], Awaitable[object]]  # and put it there
 
 
-async def prepare(
-    context: JobContext, needs: Iterable[Need], chunks: Iterable[Iterable[int]], effort: Effort
-) -> None:
+async def prepare(context: JobContext, needs: Iterable[Need], effort: Effort) -> None:
     """Makes those that are lacking, each in a turn of its own. So the caller must not have a turn.
 
-    `chunks` are those of the tile's two bands.
     This only saves time. A tile makes again whatever has been evicted when its turn comes.
     """
     if lacking := [need for need in needs if need.look_up(need.key) is None]:
         await side_by_side(partial(_make, context), lacking, effort)
-        if context.plan.sampling:  # its tiles need only what has been made, which the chunks must not evict
-            for source, indices in zip(await context.sides(), chunks, strict=True):
-                context.equipment.inputs.memory.demote(source.digests[index] for index in indices)
 
 
 async def _make(context: JobContext, need: Need, effort: Effort) -> None:

@@ -86,8 +86,6 @@ async def _gathered(context: JobContext, side: int, span: range, effort: Effort)
             async for markers, rows in _by_spans(context, side, real, effort):
                 await equipment.tile_threads.run(effort, partial(table.gather, rows, markers, gathered))
             await equipment.tile_threads.run(effort, partial(memory.remember, name, gathered.ravel().data))
-            source = (await context.sides())[side]
-            await equipment.inputs.on_disk(source, source.chunks_of([real]), markers)  # for the recounts
     return [gathered, len(span) - len(real)] if len(real) < len(span) else [gathered]
 
 
@@ -100,9 +98,11 @@ async def _by_spans(
 ) -> AsyncIterator[tuple[range, Rows]]:
     """Each of the plan's spans of markers, with these samples' rows there."""
     source, equipment = (await context.sides())[side], context.equipment
+    indices, threads = source.chunks_of([span]), equipment.tile_threads
     for markers in context.plan.marker_spans:
-        read = await equipment.inputs.load_rows(
-            source, source.chunks_of([span]), markers, effort, equipment.tile_threads
-        )
-        yield markers, read([span])
-        del read  # or the rows would still be held while the next are read
+        if context.plan.splits_markers:
+            joined = await equipment.inputs.load_span(source, indices, markers, effort, threads)
+        else:
+            joined = await equipment.inputs.load_band(source, indices, effort, threads)
+        yield markers, source.joined_rows([span], indices, joined)
+        del joined  # or the rows would still be held while the next are read

@@ -30,7 +30,6 @@ from kinmul.worker.tasks.context import ANY_JOB, Awaited, JobContext, SketchKey
 from kinmul.worker.tasks.preparing import Need
 
 CHUNKS_AT_ONCE = 8
-SAMPLED_CHUNKS_AT_ONCE = 32  # such a check has room for a whole band, and work for each marker in each step
 DRAWN: tuple[
     Coding, ...
 ] = ()  # in place of a view's codings: those of the sampled screen, at the drawn markers
@@ -412,18 +411,15 @@ async def prepare(context: JobContext, tile: int, effort: Effort, others: Sequen
             for product in await required(context, effort, range(context.plan.markers))
             for side, key in enumerate(_sketch_keys(context, tile, product))
         ]
-    await preparing.prepare(context, needs, await _chunks_of_bands(context, tile), effort)
+    await preparing.prepare(context, needs, effort)
 
 
 async def prefetch_bands(context: JobContext, tile: int, effort: Effort) -> None:
-    sides, wanted = await context.sides(), await _chunks_of_bands(context, tile)
+    sides, spans = await context.sides(), tile_rows(context, tile)
+    wanted = [(await _chunking(context, side)).holding(spans[side]) for side in (0, 1)]
     inputs = context.equipment.inputs
     with context.equipment.meter.during("inputs"):
         await asyncio.gather(*(inputs.prefetch(sides[s], wanted[s], effort) for s in (0, 1)))
-
-
-async def _chunks_of_bands(context: JobContext, tile: int) -> list[range]:
-    return [(await _chunking(context, s)).holding(span) for s, span in enumerate(tile_rows(context, tile))]
 
 
 async def sketch(
@@ -442,8 +438,6 @@ async def sketch(
         for some in (spans := [each for each in _spans(context) if each.start in markers]):
             async for samples, parts in read(context, side, span, effort, some):
                 await threads.run(effort, partial(sampler.add, some, samples.start - span.start, parts))
-        if indices := (await _chunking(context, side)).holding(span):  # for the recounts
-            await context.equipment.inputs.on_disk((await context.sides())[side], indices, spans[0])
         return await threads.run(effort, partial(sampler.band, spans))
     sums = Sums(weights, views, len(markers))
     async for samples, parts in read(context, side, span, effort, markers):
@@ -462,9 +456,12 @@ async def read(
         joined = await equipment.inputs.load_span(source, indices, markers, effort, equipment.tile_threads)
         yield chunking.cut_joined(span, joined)
         return
-    at_once = SAMPLED_CHUNKS_AT_ONCE if context.plan.sampling else CHUNKS_AT_ONCE
-    for start in range(0, len(indices), at_once):
-        loaded = await equipment.inputs.load(source, indices[start : start + at_once], effort)
+    if context.plan.sampling and not context.plan.splits_markers and indices:  # it has room for a whole band
+        joined = await equipment.inputs.load_band(source, indices, effort, equipment.tile_threads)
+        yield chunking.cut_joined(span, joined)
+        return
+    for start in range(0, len(indices), CHUNKS_AT_ONCE):
+        loaded = await equipment.inputs.load(source, indices[start : start + CHUNKS_AT_ONCE], effort)
         await equipment.tile_threads.run(effort, partial(equipment.inputs.verify, source, loaded))
         yield chunking.cut(span, loaded)
 
