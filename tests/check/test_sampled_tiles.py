@@ -159,6 +159,15 @@ async def test_nor_is_a_chunk_that_has_rotted_in_memory_when_its_file_is_lost(tm
         await rig.check(0)
 
 
+@pytest.mark.parametrize(("job", "is_crowded"), [("sampled", False), ("sampled crowded", True)])
+async def test_only_the_check_of_a_crowded_tile_takes_room_for_more_products(job, is_crowded, tmp_path):
+    rig = await started(job, tmp_path)
+    await rig.make_tiles()
+    turns, sound = [], rig.context.tile_turn
+    rig.context.tile_turn = lambda effort, **kind: turns.append(kind) or sound(effort, **kind)
+    assert await rig.check(0) == "done" and turns[-1] == {"only_checks": not is_crowded}
+
+
 async def test_a_band_whose_file_is_rotten_is_fetched_again_and_never_sketched(tmp_path, monkeypatch):
     rig = await started("sampled", tmp_path)
     await rig.make_tiles()

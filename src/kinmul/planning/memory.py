@@ -80,10 +80,10 @@ class MemoryBudget:
 
 def tile_task_bytes(plan: Plan, *, only_checks: bool = False) -> int:
     """To decode, reduce, check or audit a tile."""
-    entries = math.prod(plan.tile_shape)
-    made = entries * (
-        plan.entry_type.itemsize * plan.most_products + (4 if plan.reducer.stores_product else 32)
-    )
+    entries, products = math.prod(plan.tile_shape), plan.most_products
+    if plan.sampling and only_checks:  # the check of a crowded tile takes the larger turn
+        products = 1
+    made = entries * (plan.entry_type.itemsize * products + (4 if plan.reducer.stores_product else 32))
     made += _groups_bytes(plan)
     if plan.splits_markers:
         made += _rows_bytes(plan, sum(plan.tile_shape) if plan.screened else max(plan.tile_shape))

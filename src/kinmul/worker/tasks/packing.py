@@ -1,5 +1,6 @@
 """A tile as it travels from its maker to its checkers."""
 
+import contextlib
 import math
 
 import numpy as np
@@ -84,6 +85,13 @@ def bit_packed(plan: Plan, piece: Piece) -> list[bitpacking.Packed]:
     if data or len(products) not in plan.product_counts:
         raise Unreadable(piece.tag.point)
     return products
+
+
+def is_crowded(plan: Plan, piece: Piece) -> bool:
+    """Whether a sampled tile comes with further products. An unreadable one is never expanded."""
+    with contextlib.suppress(Unreadable):
+        return bool(plan.sampling) and len(bit_packed(plan, piece)) > 1
+    return False
 
 
 def _is_bit_packed(plan: Plan) -> bool:

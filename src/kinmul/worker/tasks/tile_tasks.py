@@ -20,7 +20,7 @@ from kinmul.worker.tasks import finishing, reducing, sketching
 from kinmul.worker.tasks.batches import Finished, Output, segment_writer, side_by_side
 from kinmul.worker.tasks.context import JobContext
 from kinmul.worker.tasks.gathering import fetching, gather
-from kinmul.worker.tasks.packing import stored_part
+from kinmul.worker.tasks.packing import is_crowded, stored_part
 
 NOT_YET_S = 1.0  # for which a decoder holds back, since the tile's own reply has come after all
 
@@ -113,7 +113,7 @@ async def _verify_tile(context: JobContext, segment: SegmentWriter, task: Check,
             if piece.kind == "spoiled":  # perhaps by this machine, so it is for an audit to lay the blame
                 return Ending(status="wrong", faults=(piece,))
             return Ending(status="short", faults=(piece,))
-        async with context.tile_turn(effort, only_checks=True):
+        async with context.tile_turn(effort, only_checks=not is_crowded(context.plan, piece)):
             with equipment.meter.during("computing"):
                 entries = await finishing.check(context, task.tile, piece, effort)
         stored = stored_part(context.plan, piece)
