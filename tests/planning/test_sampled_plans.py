@@ -9,7 +9,7 @@ from kinmul.analyses.kinship import KinshipReducer
 from kinmul.analyses.sampling import Sampling
 from kinmul.coordinator.sampling import Sampler
 from kinmul.errors import Unavailable
-from kinmul.planning import costs, planner
+from kinmul.planning import costs, memory, planner
 from kinmul.planning.census import Census
 from kinmul.planning.plan import Request
 from tests.scheduling.examples import cohort, pool
@@ -62,3 +62,24 @@ async def test_all_markers_are_used_if_the_pilot_finds_no_gain_or_fails(found):
 
 async def test_all_markers_are_used_while_a_worker_runs_an_earlier_version():
     assert await decide(30_000, 30_000, protocol=19) == (False, False)
+
+
+def sampled_plan(share, cores):
+    workers, a = pool(6, cores, memory_bytes=cores << 31), cohort(100_000, 175_000, missing=175_000_000)
+    sampling = Sampling(bits=90, lam=1, mu=1, lines=(), share=share, survivors=1e-4)
+    plan = planner.plan(Request(a=a, b=a, reducer=KinshipReducer(0.0442, True), sampling=sampling), workers)
+    return plan, costs.timing(plan, workers)
+
+
+@pytest.mark.parametrize(
+    ("share", "cores", "all_check"), [(0.07, 8, True), (0.07, 1, False), (0.6, 8, False)]
+)
+def test_all_members_check_if_the_spares_could_not_receive_every_tile(share, cores, all_check):
+    assert costs.outruns_spares(*sampled_plan(share, cores)) == all_check
+
+
+def test_the_room_for_a_crowded_tile_does_not_keep_all_tiles_small():
+    plan, _ = sampled_plan(0.07, 8)
+    place = memory.MemoryBudget(8 << 31, 8).one_tile_task
+    assert plan.tile_shape == (2048, 2048)
+    assert memory.tile_task_bytes(plan, only_checks=True) < place < memory.tile_task_bytes(plan)

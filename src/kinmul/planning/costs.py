@@ -69,6 +69,7 @@ class Timing:
     product_s: float  # of one stripe at one of the first pq points
     check_s: float  # to decode one tile if need be, and to check it
     first_fetch_s: float  # of all that a spare reads for its first stripes
+    receiving_s: float = 0  # a sampled tile for each thread. A checker has only one link and one event loop
 
 
 @dataclass(frozen=True)
@@ -195,7 +196,8 @@ def timing_for(plan: Plan, capacity: Capacity, discount: float = 1) -> Timing:
         check_s += plan.needed * (MESSAGE_S + piece_bytes(plan) / link) + terms * COMBINE / capacity.core_rate
         check_s += entries * MAKE_S + sum(plan.tile_shape) * plan.markers * SKETCH / capacity.core_rate
     rows = sum(side * bands for side, bands in zip(plan.tile_shape, plan.stripe_bands, strict=True))
-    return Timing(product_s, check_s, 2 * rows * row_bytes(plan.markers) / link + 0.1)
+    receiving_s = capacity.threads * (TASK_S + entries * ENTRY_BYTES / link) if plan.sampling else 0
+    return Timing(product_s, check_s, 2 * rows * row_bytes(plan.markers) / link + 0.1, receiving_s)
 
 
 def new_bands_s(plan: Plan, capacity: Capacity) -> float:
@@ -226,8 +228,8 @@ def parity_pays(plan: Plan, times: Timing, threads: int) -> bool:
 
 
 def outruns_spares(plan: Plan, times: Timing) -> bool:
-    """Whether a grid makes tiles faster than its spares can check them, as it does with few markers."""
-    return _checking(plan, times) > 1
+    """Whether a grid makes tiles faster than its spares can receive or check them, as with few markers."""
+    return _checking(plan, times) * max(1, times.receiving_s / times.check_s) > 1
 
 
 def _checking(plan: Plan, times: Timing) -> float:
@@ -260,7 +262,7 @@ def predict(plan: Plan, capacity: Capacity, *, discounted: bool = False) -> Fore
     tiles_each = stripes * tiles / plan.stripe_count
     last_wave = min(stripes, threads * (plan.workers if plan.needed == 1 else 2))
     spares = plan.workers - plan.needed
-    shared = stripes > last_wave and outruns_spares(plan, times)
+    shared = stripes > last_wave and _checking(plan, times) > 1
     checkers = (
         (spares or plan.workers) if plan.systematic and plan.needed > 1 and not shared else plan.workers
     )
