@@ -81,7 +81,7 @@ At this size the work for each band is a large part. One job on 100,000 people a
 The aims were a quarter of 110 to 130 s there, a sixth at 0.0884, and 2.5 times with three ancestries. **No run has shown them.** The screen by itself cannot gain four times, since it draws 26% of the markers.
 
 **Tasks that met new bands were taken for late.** The scheduler learns the usual time of a task, and one that first gathers two bands takes two to five times as long. Its substitute then has to gather them too.
-We gave a sampled job's tasks that time as slack, and took it out again: `experiments/sampled_slack` has the patch. Of 210 tiles at 0.0442, five jobs repeated 18 to 46 before and 0 to 13 after. Of 136 at 0.0884 they repeated 36 to 56, and then 13 to 39.
+We gave a sampled job's tasks that time as slack, and took it out again. [It came back with a limit](the-idle-cores-of-a-sampled-job.md). Of 210 tiles at 0.0442, five jobs repeated 18 to 46 before and 0 to 13 after. Of 136 at 0.0884 they repeated 36 to 56, and then 13 to 39.
 The two sets ran one after the other, the second under more load, and their CPU and waits did not differ clearly. The price was that a straggler was noticed about 0.3 s later, and the slack grows with the markers, to 36 s at 8 million.
 In the timed model, three hung workers of six then stalled a job for 33 s instead of 1. A gain that could not be measured is not worth that.
 
