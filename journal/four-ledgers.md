@@ -26,7 +26,7 @@ So a commit takes about 0.17 ms longer, or 15%. Four nodes outlive no more simul
 | a ledger, etcd, a coordinator, and a store node with a monitor | 30 |
 | a ledger, a coordinator, and a store node without a monitor | 16 |
 
-Each is one run. A machine's own boot comes on top, and so does [the search of a large store's disks](a-store-without-one-node.md#what-it-costs). Ten random schedules of `test_random_faults.py`, run once on four nodes, lost no commit.
+Each is one run. A machine's own boot comes on top. These runs were made before [stamps](a-store-without-one-node.md#stamps-replace-an-assumption). Ten random schedules of `test_random_faults.py`, run once on four nodes, lost no commit.
 
 ## etcd stays at three
 

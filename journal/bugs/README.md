@@ -15,6 +15,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | --- | --- | --- |
 | N2481 | [`verify` ignores `--missing mean`, and `--min` between two cohorts](N2481-verify-ignores-two-given-options.md) | a testing model |
 | N2480 | [A merge forgets what its parts' absent sites mean](N2480-a-merge-forgets-what-absent-sites-mean.md) | a testing model |
+| N2500 | [Two monitors of a larger store may go on from an old disk](N2500-two-monitors-go-on-from-an-old-disk.md) | a testing model |
 | N1138 | [A job waits until something is deleted if later uploads take its room](N1138-a-job-waits-for-room-until-something-is-deleted.md) | a reviewing model |
 | N162 | [An account on a cluster's own machine can use up the ledger's connections](N162-other-programs-ports-are-unbounded.md) | a testing model |
 | R20 | [A user who comes under a public name gets only one gateway](R20-public-names-get-one-gateway.md) | a testing model |

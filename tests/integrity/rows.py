@@ -45,6 +45,7 @@ class Rows:
             "changed": self.unmarked_from is not None or self.confirmed > self.stored,
             "is_copy": False,
             "store_refusal": None,
+            "stamped": self.stored,
             "witnesses": self.witnesses,
             "former_witnesses": self.former_witnesses,
             "witnesses_are_new": self.appointed >= self.stored,

@@ -26,6 +26,7 @@ from kinmul.errors import Refused, Unavailable
 from kinmul.integrity import pool_witness
 from kinmul.integrity.witness import Witness
 from kinmul.ledger import marks
+from kinmul.ops import configure
 from kinmul.store.client import Missing
 from tests import quick
 from tests.integrity.rows import Rows
@@ -58,7 +59,7 @@ class State:
     used: frozenset[str] = frozenset()
     numbers: int = 0
 
-    cluster_id, up, store = "cluster", "", "up"
+    cluster_id, config, up, store = "cluster", configure.fresh([]), "", "up"
 
     def role_of(self, worker):
         disks = [self.rows, *(self.old or ())[:1]]

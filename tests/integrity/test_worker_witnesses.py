@@ -17,7 +17,7 @@ from kinmul.integrity.witness import Witness
 from kinmul.integrity.worker_witness import Caller, WorkerWitness
 from kinmul.ledger.database import servers_reached
 from kinmul.net import http, tls
-from kinmul.ops import doctor, up
+from kinmul.ops import configure, doctor, up
 from kinmul.store import durability
 from tests.ledger.conftest import desk, server  # noqa: F401 (fixtures)
 
@@ -27,6 +27,7 @@ def store():
     held = []
     return Mock(
         cluster_id="c",
+        config=configure.fresh([]),
         keys=AsyncMock(return_value=held),
         put=AsyncMock(side_effect=lambda key, _: held.append(key)),
     )

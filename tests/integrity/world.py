@@ -17,6 +17,7 @@ from kinmul.integrity.memory import FILE, Memory
 from kinmul.integrity.witness import Witness
 from kinmul.ledger import marks
 from kinmul.ledger.marks import Marks, now
+from kinmul.ops import configure
 from kinmul.store.client import Missing
 from kinmul.store.keys import MARKS
 from tests.integrity.rows import Rows
@@ -125,7 +126,7 @@ class Connection:
 
 
 class Store:
-    cluster_id = "cluster"
+    cluster_id, config = "cluster", configure.fresh([])
 
     def __init__(self, luck: random.Random) -> None:
         self.luck, self.disks, self.is_full, self.awake = luck, [frozenset[str]()], False, asyncio.Event()

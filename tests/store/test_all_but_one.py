@@ -75,3 +75,19 @@ async def test_they_wait_if_another_node_was_away_and_so_an_old_disk_loses_nothi
     assert not any(report.osd_epoch for report in reports.of_all(stores.config).values())
     stores.start(dead)
     assert await unreadable(Store(stores.config), objects) == []
+
+
+async def test_an_old_monitor_and_one_that_was_away_wait_for_the_third(stores):
+    """N2500. The old disk lacks the last stamp, whatever the other nodes have heard."""
+    old, away, dead = "store-0", "store-1", "store-2"
+    await confirmed(stores, "before")
+    copy_disk(stores, old)
+    stores.kill(away)
+    objects = await confirmed(stores, "meanwhile")
+    cut_the_power(stores)
+    put_old_disk_back(stores, old)
+    bring_back_all_but(stores, dead)
+    wait_until(lambda: "lacks the ledger's last mark" in stores.output(old), "its verdict", DEADLINE_S)
+    assert not any(report.monitor_started for report in reports.of_all(stores.config).values())
+    stores.start(dead)
+    assert await unreadable(Store(stores.config), objects) == []

@@ -1,7 +1,8 @@
 """A power cut at any moment of any history, after which one node is dead and another may be on an old disk.
 
 The rules are the real ones. Of Ceph, the model keeps the monitors' map, the placement groups of three nodes,
-their peering, and writes on two or three disks. Each write is followed by a mark, in any one group.
+their peering, and writes on two or three disks. Each write is followed by a mark, in any one group, and by a
+stamp. Even a node that Ceph has given up gets the stamp, since one that lacks it only makes the others wait.
 Before the cut, nodes leave and return on their own disks. test_every_order.py has the rules for that.
 
 The tests try every history of `EVENTS` events. Run as a module, it tries longer ones, and five nodes too.
@@ -29,6 +30,7 @@ class Disk(NamedTuple):
     writes: tuple  # for each group, the last write that it has
     mark: int = 1
     peered_at: int = 1
+    stamp: int = 1
 
 
 class Store(NamedTuple):
@@ -65,7 +67,7 @@ def whole(size):
 
 
 def who_hears(store):
-    """Every OSD that is up has a new map before a change that rests on that map is confirmed."""
+    """Every OSD that is up gets each new map at once. One test below does without that."""
     return store.up
 
 
@@ -117,7 +119,8 @@ def changes(store):
     for marked in store.active:
         new = {g: -mark if g == marked else mark for g in store.active}
         writes = tuple(new.get(g, last) for g, last in enumerate(store.writes))
-        yield replicated(store._replace(writes=writes, mark=mark), store.active)
+        after = replicated(store._replace(writes=writes, mark=mark), store.active)
+        yield after.changing(range(MONITORS), lambda _, disk: disk._replace(stamp=mark))
 
 
 def every_history(size, events):
@@ -139,7 +142,7 @@ def go_on(store, disks, dead):
             monitor_version=disk.map.epoch * (n < MONITORS),
             monitor_epoch=disk.map.epoch * (n < MONITORS),
             disk_epoch=disk.map.epoch,
-            has_last_mark=disk.mark == store.mark,
+            has_last_mark=(disk.mark if size == COPIES else disk.stamp) == store.mark,
             had_caught_up=disk.map.had_caught_up(NODES[n], disk.peered_at, silent),
         )
         for n, disk in disks.items()
@@ -204,7 +207,6 @@ def careless(**assumed):
         (3, pairs, "are_current", careless(has_last_mark=True)),
         (3, pairs, "are_current", careless(had_caught_up=True)),
         (4, pairs, "are_current", careless(has_last_mark=True)),
-        (4, pairs, "are_current", careless(disk_epoch=1)),
         (4, maps.OsdMap, "had_caught_up", lambda *_: True),
         (4, maps.OsdMap, "testimony", lambda _, node, peered_at, silent: f"{silent.name} 1"),
     ],
@@ -214,9 +216,18 @@ def test_the_model_finds_what_a_careless_rule_forgets(monkeypatch, size, where, 
     assert next(losses(size), None)
 
 
-def test_the_rule_for_the_monitors_rests_on_the_other_nodes_hearing_of_a_new_map(monkeypatch):
+def test_nothing_is_lost_although_the_nodes_without_a_monitor_hear_of_no_new_map(monkeypatch):
+    """N2500."""
     monkeypatch.setitem(globals(), "who_hears", lambda store: {n for n in store.up if n < MONITORS})
-    assert {dead for dead, _ in losses(4, events=4)} == {1, 2}  # the old disk is the first monitor's
+    assert next(losses(4), None) is None
+
+
+def test_two_monitors_do_not_go_on_beside_an_osd_that_has_a_later_map():
+    """They would give another map the same number."""
+    report = Report(monitor_version=9, monitor_epoch=5, disk_epoch=5, has_last_mark=True)
+    monitors = dict.fromkeys(NODES[:2], report)
+    assert pairs.are_current(4, monitors | {NODES[3]: Report(disk_epoch=5)})
+    assert not pairs.are_current(4, monitors | {NODES[3]: Report(disk_epoch=6)})
 
 
 if __name__ == "__main__":

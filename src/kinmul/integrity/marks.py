@@ -19,6 +19,7 @@ from typing import NamedTuple
 
 from kinmul.config import Config
 from kinmul.errors import Corrupt, Refused, Unavailable
+from kinmul.integrity import stamps
 from kinmul.ledger.marks import Marks, awaited_workers
 from kinmul.ledger.witnessing import Position
 from kinmul.store.client import Missing, Store
@@ -195,11 +196,12 @@ def for_anybody(message: str) -> str:
 async def write(ledger: Marks, store: Store, at: Position) -> bool:
     """Makes a mark, after the comparison that gave `at`. False if the store is full."""
     new = Mark(await ledger.issue(at), at.ledger, store.cluster_id)
-    try:
-        await store.put(new.key, b"?")
-    except Refused:
-        await ledger.confirmed(at, new.number)
-        return False
+    async with stamps.meanwhile(ledger, store.config, at, new.number):
+        try:
+            await store.put(new.key, b"?")
+        except Refused:
+            await ledger.confirmed(at, new.number)
+            return False
     held = await _held(store, at)  # one listing, so that the last mark and this one are seen on one disk
     if new not in held or await ledger.stored(at, new.number, [each.number for each in held]) < new.number:
         await compare(ledger, store)  # either another coordinator's mark came between, or the store went back

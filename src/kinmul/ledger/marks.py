@@ -1,6 +1,7 @@
 """The ledger's record of the marks in the store. `integrity/marks.py` explains them."""
 
 import asyncio
+import contextlib
 import socket
 from collections import Counter
 from collections.abc import AsyncIterator, Callable, Collection
@@ -45,6 +46,7 @@ _GAPS = "(SELECT low, high FROM mark_gaps ORDER BY high DESC LIMIT 16) AS gaps"
 # A store node or a command may read the ledger before a coordinator has added these columns.
 _UNMARKED_FROM = "(to_jsonb(marks) ->> 'unmarked_from')::bigint"
 _LAST_CONFIRMED = "coalesce((to_jsonb(marks) ->> 'confirmed')::bigint, 0)"
+_STAMPED = "greatest((to_jsonb(marks) ->> 'stamped')::bigint, stored)"
 _IS_COPY = "to_jsonb(marks) ->> 'new_home' IS NOT NULL"
 _STORE_REFUSAL = "CASE WHEN to_jsonb(marks) ->> 'store_refusal' = lacking THEN lacking END"
 # The witnesses are kept in the column `bystanders`, a name that coordinators of the last version still use.
@@ -59,7 +61,7 @@ SELECT {LEDGER_NAME} AS ledger, {_RUN} AS run, issued, stored, recalled, {IS_COM
     unverified_from, {_LAST_MARK} AS last_mark, ARRAY(SELECT ARRAY[low, high] FROM {_GAPS}) AS gaps,
     coalesce((SELECT {_microseconds("at")} FROM audit ORDER BY id DESC LIMIT 1) > stored, false)
         OR {_UNMARKED_FROM} IS NOT NULL OR {_LAST_CONFIRMED} > stored AS changed, {_IS_COPY} AS is_copy,
-    {_STORE_REFUSAL} AS store_refusal, {_WITNESSES}
+    {_STORE_REFUSAL} AS store_refusal, {_STAMPED} AS stamped, {_WITNESSES}
 FROM marks WHERE only_row
 """
 _ADMITS = f"""
@@ -340,6 +342,12 @@ class Marks:
     async def confirmed(self, at: Position, number: int) -> None:
         """Records a number that gets no mark, so that this disk can be told from a deposed primary's."""
         await self._one(_CONFIRMED, {"run": at.run, "number": number})
+
+    async def stamped(self, at: Position, number: int) -> None:
+        """Records that the store's nodes were asked to stamp their disks with this number."""
+        sql = f"UPDATE marks SET stamped = greatest(stamped, %(number)s) WHERE {_SAME_RUN} RETURNING stamped"
+        with contextlib.suppress(UndefinedColumn):  # no coordinator has migrated the ledger yet
+            await self._one(sql, {"run": at.run, "number": number})
 
     async def made_since(self, number: int) -> tuple[list[str], list[str]]:
         """The cohorts and the tables that are no older than a mark."""

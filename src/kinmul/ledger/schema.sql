@@ -584,6 +584,7 @@ CREATE TABLE marks (
     places text[] DEFAULT '{}'::text[] NOT NULL,
     buckets text[] DEFAULT '{}'::text[] NOT NULL,
     store_refusal text,
+    stamped bigint DEFAULT 0 NOT NULL,
     CONSTRAINT marks_only_row_check CHECK (only_row)
 )
 WITH (fillfactor='10');

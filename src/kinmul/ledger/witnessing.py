@@ -30,6 +30,7 @@ class Position(msgspec.Struct, frozen=True):
     changed: bool  # since the stored mark
     is_copy: bool = False  # or has moved, and the operator has not said which
     store_refusal: str | None = None  # `lacking`, if it was a store node that wrote it and did not start
+    stamped: int = 0  # a disk with this stamp is as new as every confirmed object; see integrity/stamps.py
     witnesses: list[str] = []  # the workers that remember changes without a mark
     former_witnesses: list[str] = []  # those before them
     witnesses_are_new: bool = False  # no mark has been stored since they were chosen

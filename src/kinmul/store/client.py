@@ -151,7 +151,7 @@ class Store:
         self.bytes_sent = 0  # the bodies of all writes that were begun, repeats included
         self.bytes_confirmed = 0  # of those, each object once, when its `put` has succeeded
         self.cluster_id = config.cluster_id
-        self._config, self._deadline_s = config, deadline_s
+        self.config, self._deadline_s = config, deadline_s
         self._endpoints = list(endpoints or config.store_urls)
         # The one on this machine is asked first. That spares the link, and it is not lost without its caller.
         self._near = near_endpoints(config)
@@ -310,12 +310,12 @@ class Store:
 
     async def _bucket(self, endpoint: str) -> Bucket:
         """The connections to one endpoint. They are made anew when the keys have been renewed."""
-        await credentials.ready(self._config)
-        return Bucket(self._connect(endpoint, credentials.current(self._config)))
+        await credentials.ready(self.config)
+        return Bucket(self._connect(endpoint, credentials.current(self.config)))
 
     def _afresh(self, deadline_s: float) -> "Store":
         """The same store, over new connections."""
-        return Store(self._config, deadline_s=deadline_s, endpoints=self._endpoints)
+        return Store(self.config, deadline_s=deadline_s, endpoints=self._endpoints)
 
     async def _call(
         self,

@@ -29,7 +29,7 @@ class SignedStore(Store):
         return self._buckets[endpoint]
 
     def _afresh(self, deadline_s: float) -> Store:
-        return SignedStore(self._config, self.permits, deadline_s=deadline_s)
+        return SignedStore(self.config, self.permits, deadline_s=deadline_s)
 
 
 class _SignedBucket(Bucket):

@@ -10,6 +10,7 @@ from kinmul.net.addresses import can_bind as can_bind
 from kinmul.supervision.children import NodeFailed
 
 BLOCK = 10
+STORE_REPORT = 1  # the offset of the port at which a Ceph node's supervisor answers
 _LOWEST = 20_000  # by default, Ray gives its processes ports below this
 
 

@@ -18,6 +18,7 @@ import uvloop
 from kinmul.bundled.ceph.programs import MONITORS, OFFSETS, has_monitor, number
 from kinmul.bundled.ceph.reports import ANSWER_S, Report
 from kinmul.config import MIB, Node
+from kinmul.integrity import stamps
 from kinmul.net.listener import Listener
 from kinmul.supervision.credentials import Credentials
 from kinmul.supervision.polling import Poll
@@ -28,6 +29,7 @@ SILENT_AFTER_S = (
 )
 RECONNECT_S = 0.4
 PATIENCE_S = 10  # with one caller, who by then has stopped waiting
+IDLE_S = 600  # after which a connection for stamps is closed
 REPORTING = 64  # at once
 LONGEST_REPORT_BYTES = MIB
 _GREETING = b"EXCHANGE\r\n\r\n"
@@ -47,8 +49,14 @@ class Board:
     """Works in threads of its own, for as long as the process lives. A caller needs a certificate."""
 
     def __init__(
-        self, node: Node, peers: Sequence[Node], credentials: Credentials, report: Callable[[], Report]
+        self,
+        node: Node,
+        peers: Sequence[Node],
+        credentials: Credentials,
+        report: Callable[[], Report],
+        stamp: Callable[[str, int], None],
     ) -> None:
+        self._stamp, self._stamping = stamp, ThreadPoolExecutor(1)  # so a hanging disk holds up no report
         self._node, self._credentials, self._report = node, credentials, report
         self._peers = {peer.name: peer for peer in peers}
         # The first one sends this node all reports, so each hub is the first for a third of the nodes.
@@ -136,10 +144,21 @@ class Board:
         self._listener.vouch_for(writer.get_extra_info("peername"))  # the handshake has ended
         ends = OSError, EOFError, asyncio.LimitOverrunError, msgspec.DecodeError
         with contextlib.closing(writer), contextlib.suppress(*ends):
-            if await asyncio.wait_for(reader.readuntil(b"\r\n\r\n"), PATIENCE_S) == _GREETING:
+            greeting = await asyncio.wait_for(reader.readuntil(b"\r\n\r\n"), PATIENCE_S)
+            if greeting == _GREETING:
                 await self._keep_hearing(reader, writer)
+            elif greeting == stamps.GREETING:
+                await self._keep_stamping(reader, writer)
             else:
                 await self._answer_survey(writer)
+
+    async def _keep_stamping(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        while True:
+            ledger, number = (await asyncio.wait_for(reader.readuntil(b"\n"), IDLE_S)).decode().rsplit(" ", 1)
+            await asyncio.wrap_future(self._stamping.submit(self._stamp, ledger, int(number)))
+            if writer.is_closing():
+                return
+            writer.write(b"\n")
 
     async def _answer_survey(self, writer: asyncio.StreamWriter) -> None:
         made = asyncio.get_running_loop().run_in_executor(self._threads, self._report)

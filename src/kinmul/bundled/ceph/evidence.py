@@ -7,28 +7,34 @@ import contextlib
 import logging
 import time
 from collections.abc import Sequence
+from pathlib import Path
 
 import msgspec
 from msgspec.structs import replace
 
 from kinmul.bundled.ceph import maps, pairs
 from kinmul.bundled.ceph.disk import Disk
-from kinmul.bundled.ceph.programs import COMMAND_S, Ceph, CommandFailed, has_monitor
+from kinmul.bundled.ceph.programs import COMMAND_S, COPIES, Ceph, CommandFailed, has_monitor
 from kinmul.bundled.ceph.reports import Report
 from kinmul.bundled.ceph.rules import Reports
 from kinmul.config import Config, Node
+from kinmul.integrity import stamps
 from kinmul.supervision.polling import Poll
 
 log = logging.getLogger(__name__)
 
 PATIENCE_S = 5  # for a silent node, which may only be starting a little later
-ASK_LEDGER_S = 1
+ASK_LEDGER_S, CATCH_UP_S = 1, 5
 
 
 class Evidence:
     def __init__(self, config: Config, node: Node, peers: Sequence[Node], disk: Disk, ceph: Ceph) -> None:
         self._config, self._node, self._peers, self._disk, self._ceph = config, node, peers, disk, ceph
         self._patient_until = time.monotonic() + PATIENCE_S
+        self.stamp = pairs.Stamp(config, Path("data/stamp"))
+        self._is_stamped = node in stamps.keepers(config) and pairs.have_a_witness(config)
+        if self._is_stamped:
+            Poll(self.stamp.catch_up, CATCH_UP_S)
         self.forget()
         self._has_last_mark = Poll(self._ask_the_ledger, ASK_LEDGER_S)
 
@@ -42,7 +48,7 @@ class Evidence:
         found = self._found
         return replace(
             report,
-            has_last_mark=self._has_last_mark.value if self._marks else None,
+            has_last_mark=self._has_last_mark.value if found.disk_epoch or self._marks else None,
             monitor_epoch=found.monitor_epoch,
             disk_epoch=found.disk_epoch,
             had_caught_up=found.had_caught_up,
@@ -55,8 +61,10 @@ class Evidence:
             self.search(silent)
 
     def search(self, silent: Node) -> None:
-        """Reads the marks and the last map from the disk. Neither the monitor nor the OSD may be running."""
-        self._marks, own = self._disk.marks(self._ceph), self._disk.osd_map(self._ceph)
+        """Reads the last map from the disk, and in a store of three the marks. No daemon may be running."""
+        if len(self._peers) < COPIES:
+            self._marks = self._disk.marks(self._ceph)
+        own = self._disk.osd_map(self._ceph)
         self._found = Report(
             monitor_epoch=self._disk.monitor_epoch(self._ceph) if has_monitor(self._node) else 0,
             disk_epoch=own.epoch,
@@ -83,4 +91,6 @@ class Evidence:
         return maps.the_only_silent(self._peers, others) if time.monotonic() > self._patient_until else None
 
     def _ask_the_ledger(self) -> bool | None:
+        if self._is_stamped and self._found.disk_epoch:
+            return self.stamp.is_the_last()
         return pairs.last_mark(self._config) in self._marks if self._marks else None

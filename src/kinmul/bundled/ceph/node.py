@@ -102,7 +102,7 @@ class Supervisor:
         self._room: tuple[int, int, int] | None = None
         own = credentials.issue(config, node, RUN, "ceph")
         self._survey = reports.Survey(self._peers, own)
-        self._board = Board(node, self._peers, own, self._report)
+        self._board = Board(node, self._peers, own, self._report, self._evidence.stamp.write)
         self._watch = hanging.Watch(self._ceph.signal_daemons, self._board.reports)
         self._board.start()
         if seals.is_keeper(node, self._peers):
@@ -145,7 +145,7 @@ class Supervisor:
             self._ceph.stop(part)
         self._show_ready(False)
         self._hand_over()
-        self._damaged, self._version = True, 0
+        self._damaged, self._version, self._evidence.stamp.is_open = True, 0, False
         self._in_doubt = self._caught_up = self._erasing = False
         self._waiting_for = "the other nodes to serve without it, because its files are damaged"
         log.warning("%s waits for %s", self._node.name, self._waiting_for)
@@ -334,6 +334,7 @@ class Supervisor:
         if self._empty and seen[self._node].osd_epoch:
             self._disk.record_joining()
             self._empty = False
+        self._evidence.stamp.is_open |= seen[self._node].votes
         if rules.has_peered(self._node, seen):
             self._caught_up = True
             self._disk.record_peering(seen[self._node].osd_epoch)

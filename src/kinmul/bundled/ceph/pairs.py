@@ -2,8 +2,9 @@
 
 By themselves the nodes cannot tell their disks from old copies. The ledger can: it records the last mark that
 the store took, and a disk that has that mark is as new as every change that was marked. In a store of three
-each node holds every object, so one such disk is enough. In a larger store the mark only shows that a witness
-of the last change is among the nodes that answer, and maps.py then decides about the OSDs.
+each node holds every object, so one such disk is enough. In a larger store a mark may be on any three nodes.
+There both monitors' nodes must have the last mark's stamp instead (integrity/stamps.py), and maps.py then
+decides about the OSDs.
 
 A disk may yet lack later decisions of the monitors, and the third node has heard of neither start. So the two
 record its absence. While that stands, the third stays out if its monitor knows more than theirs did, and in a
@@ -13,6 +14,8 @@ store of three, seals do not suffice.
 import asyncio
 import contextlib
 import math
+import threading
+from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -22,7 +25,8 @@ from kinmul.bundled.ceph.programs import COPIES, MONITORS, has_monitor
 from kinmul.bundled.ceph.reports import Report
 from kinmul.bundled.ceph.rules import IN_DOUBT, Reports, names
 from kinmul.config import Config, Node
-from kinmul.integrity import agreement, marks
+from kinmul.integrity import agreement, marks, number_file
+from kinmul.ledger.witnessing import Position
 from kinmul.supervision.private_files import write_private
 
 
@@ -32,10 +36,40 @@ def have_a_witness(config: Config) -> bool:
     return len(ledgers) > 1 or bool(config.external.ledger_dsn or set(ledgers) - set(stores))
 
 
+def _position(config: Config) -> Position:
+    return asyncio.run(agreement.run(lambda ledger, _: ledger.position(), config))
+
+
 def last_mark(config: Config) -> str:
     """Its key, or "" if the ledger is known to be no judge."""
-    at = asyncio.run(agreement.run(lambda ledger, _: ledger.position(), config))
+    at = _position(config)
     return "" if marks.recalled(at) else marks.Mark(at.stored, at.ledger, config.cluster_id).key
+
+
+class Stamp:
+    """The last number of the ledger's that this disk is known to be as new as. Any thread may use it."""
+
+    def __init__(self, config: Config, file: Path) -> None:
+        self._config, self._file, self._lock = config, file, threading.Lock()
+        self._numbers = Counter(number_file.read_numbers(file))
+        self.is_open = False  # until its monitor has voted, since a stamp would make an old copy look new
+
+    def write(self, ledger: str, number: int) -> None:
+        with self._lock, contextlib.suppress(OSError):  # a full disk must not take the node down
+            if self.is_open and number > self._numbers[ledger]:
+                numbers = number_file.worth_keeping(self._numbers | Counter({ledger: number}))
+                number_file.write_numbers(self._file, numbers)
+                self._numbers = numbers
+
+    def catch_up(self) -> None:
+        """Fetches a stamp that the node has missed. An idle service would send it no other."""
+        if self.is_open:
+            at = _position(self._config)
+            self.write(at.ledger, at.stamped)
+
+    def is_the_last(self) -> bool:
+        at = _position(self._config)
+        return not marks.recalled(at) and 0 < at.stamped <= self._numbers[at.ledger]
 
 
 class Marker:
@@ -66,12 +100,13 @@ def are_current(nodes: int, reports: Reports) -> bool:
     disks = reports.values()
     monitors = [report for node, report in reports.items() if has_monitor(node)]
     versions = [each.monitor_version for each in monitors]
-    if len(reports) < nodes - 1 or not all(versions) or not any(each.has_last_mark for each in disks):
+    if len(reports) < nodes - 1 or not all(versions):
         return False
     known = max(each.monitor_epoch for each in monitors)
     know_every_map = all(0 < each.disk_epoch <= known for each in disks)
     if nodes > COPIES:
-        return know_every_map and max(versions) - min(versions) <= 1  # both were in the last quorum
+        are_level = max(versions) - min(versions) <= 1  # both were in the last quorum
+        return all(each.has_last_mark for each in monitors) and know_every_map and are_level
     one_is_whole = any(each.has_last_mark and each.had_caught_up for each in disks)
     return (know_every_map and one_is_whole) or all(each.has_last_mark for each in disks)
 
@@ -87,8 +122,7 @@ def waits(node: Node, own: Report, peers: Sequence[Node], others: Reports) -> st
     if must_pair(node, own.in_doubt, peers, others) and not are_current(
         len(peers) + 1, {node: own, **others}
     ):
-        lacks_it = own.has_last_mark is False and len(peers) < COPIES
-        verdict = ": it lacks the ledger's last mark" if lacks_it else ""
+        verdict = ": it lacks the ledger's last mark" if own.has_last_mark is False else ""
         return f"{names([peer for peer in peers if peer not in others])} to return, {IN_DOUBT}{verdict}"
     # A monitor may have accepted one decision that never reached another.
     recorded = absence_of(node, others)

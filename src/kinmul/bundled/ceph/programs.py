@@ -24,6 +24,7 @@ from kinmul import disks
 from kinmul.config import GIB, MIB, Config, Node
 from kinmul.net import tls
 from kinmul.supervision.children import Child, Children, NodeFailed, tail
+from kinmul.supervision.ports import STORE_REPORT
 from kinmul.supervision.private_files import write_private
 
 log = logging.getLogger(__name__)
@@ -38,7 +39,7 @@ _TOOLS = (
     "rados",
     "radosgw-admin",
 )
-OFFSETS = {"gateway": 0, "report": 1, "monitor": 2, "osd": 3}  # the OSD chooses among all the other ports
+OFFSETS = {"gateway": 0, "report": STORE_REPORT, "monitor": 2, "osd": 3}  # the OSD takes any of the rest
 MONITORS = 3  # the first store nodes run one each
 COPIES, FEWEST_COPIES = 3, 2
 COMMAND_S = 30

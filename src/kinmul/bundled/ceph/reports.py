@@ -64,7 +64,7 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     monitor_epoch: int = 0  # of the newest map of the OSDs that its monitor had, as `monitor_version`
     disk_epoch: int = 0  # of the newest one that its OSD had; 0 until the disk was searched
     had_caught_up: bool = False  # by that map
-    has_last_mark: bool | None = None  # until the disk was searched and the ledger has answered
+    has_last_mark: bool | None = None  # or its stamp; None until a search and the ledger's answer
     absent: dict[str, int] = {}
     admitted: int = 0  # its own absence, once it has passed that test; its monitor then learns more
     monitor_started: bool = False
