@@ -54,17 +54,25 @@ def test_large_entries_that_a_coordinator_changed_are_found_again(cluster, monke
     assert bool(downloads) == (change != "none")
 
 
-def test_a_result_with_another_cutoff_than_was_asked_for_is_refused(cluster, monkeypatch):
+@pytest.mark.parametrize(
+    ("change", "words"),
+    [
+        ({"minimum": 0.45}, r"0\.05.*0\.45"),
+        ({"missing": "mean"}, "other options"),
+        ({"marker_lists": None}, "other options"),
+    ],
+)
+def test_a_result_with_another_cutoff_than_was_asked_for_is_refused(cluster, monkeypatch, change, words):
     client = cluster.connect()
     call = client._service.call
 
     def flipping(answer, method, path, body=None, **options):
-        changed = body.model_copy(update={"minimum": 0.45}) if (method, path) == ("POST", "/jobs") else body
+        changed = body.model_copy(update=change) if (method, path) == ("POST", "/jobs") else body
         return call(answer, method, path, changed, **options)
 
     monkeypatch.setattr(client._service, "call", flipping)
-    with pytest.raises(kinmul.Corrupt, match=r"0\.05.*0\.45"):
-        kinmul.grm(SMALL, sparse=0.05, client=client)
+    with pytest.raises(kinmul.Corrupt, match=words):
+        kinmul.grm(SMALL, sparse=0.05, weights=np.ones(SMALL.shape[1]), client=client)
 
 
 @pytest.fixture(scope="module")

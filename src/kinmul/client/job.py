@@ -232,7 +232,7 @@ class Job(Generic[ResultT]):
             )
         result = _READERS[manifest.reducer](self._service, manifest)
         result._was_submitted_here = asked is not None
-        if asked and isinstance(result, Components):
+        if asked and isinstance(result, Components | AnyMatrix):
             result._require_as_asked(asked)
         return cast(ResultT, result)
 

@@ -1,5 +1,6 @@
 """Reads a relationship matrix from Python, and writes it as GCTA, GEMMA or SAIGE takes it."""
 
+import base64
 import json
 import os
 import re
@@ -27,9 +28,10 @@ from kinmul.client.tiles import records
 from kinmul.client.tiles.stored import StoredResult
 from kinmul.client.tiles.tiled import TiledMatrix
 from kinmul.client.transport.transfer import Progress
+from kinmul.data import chunks
 from kinmul.data.labels import SourceLabels, refuse_control_characters
-from kinmul.errors import Refused
-from kinmul.protocol import models
+from kinmul.errors import Corrupt, Refused
+from kinmul.protocol import models, numbers
 
 if TYPE_CHECKING:
     import pandas
@@ -86,6 +88,21 @@ class _Described(StoredResult):
         for text in found:
             warnings.warn(text, stacklevel=4)
         return entries
+
+    def _require_as_asked(self, asked: models.Submission) -> None:
+        """One coordinator has hashed the lists, and turned the request into the plan."""
+        given, lists = asked.marker_lists or models.MarkerLists(), lists_of(self)
+        sent = [text and base64.b64decode(text) for text in (given.frequencies, given.weights)]
+        sent.append(
+            given.groups and numbers.from_text(given.groups, self.outline.markers).astype("u1").tobytes()
+        )
+        hashes = [chunks.digest(data) if isinstance(data, bytes) else None for data in sent]
+        wanted = [asked.missing == "mean" or None, *hashes, given.leave_out or None, None]
+        if (options_in({"provenance": self.provenance}), lists.get("names", [])) != (wanted, given.names):
+            raise Corrupt(
+                f"job {self.outline.job} has other options, frequencies, weights or groups than were asked "
+                "for; submit it again, and tell the operator"
+            )
 
     def _warnings_of_inputs(self) -> list[str]:
         found = super()._warnings_of_inputs()
