@@ -91,6 +91,24 @@ Milliseconds on one busy Zen 5 core, at 60,000 markers with 1% missing:
 The kernel of terms builds its tables however short the lists are, so that gains 2.1 to 2.7 times, and not 14. It was not built. Given frequencies and groups could
 take the plain kernel if no call is missing, with each sample's totals in fixed point. That was not built either.
 
+## The times: all three aims are missed
+
+`python -m benchmarks.matrices`, on 32 cores of an EPYC with six workers, at 10,000 x 60,000 with 1% missing. The two versions ran in turn.
+
+| seconds | until accepted | job | download and writing | all | the job's CPU-seconds |
+| --- | --- | --- | --- | --- | --- |
+| one matrix without a chromosome, 5be2bace | 2.0, 2.1, 3.5 | 6.0, 6.0, 8.6 | 1.0 to 2.0 | 9.1, 9.2, 14.1 | 106 to 131 |
+| the same now | 2.1, 2.3 | 6.1, 6.3 | 1.0, 1.4 | 9.2, 10.0 | 101, 103 |
+| all 22 by `--loco` | 2.2, 2.6 | 73, 83 | 30, 36 | 105, 121 | 603, 656 |
+
+**Writing aside, `--loco` is 2.1 to 2.4 times as fast as 22 commands, and the aim was 10.** Its products have the multiply-adds of one matrix, but the job takes six
+times the CPU. We had reckoned only with the products. The job also packs 44 products for each tile, and reduces, compresses, restates and syncs 44 layers of
+float64 on two machines. The planner cuts tiles of 256² or 384² for that, instead of 512². The job kept only 8 cores busy. **It was not profiled,** so we do not know
+the shares of those steps. The first things to try are storing each group's sums and not the 22 matrices, and counting the pairs' markers only once in a tile.
+
+**`--missing mean` at 40,000 has no figure.** Its one run, together with a round of `loco` and with numpy, passed its limit of 280 s and printed nothing. By the
+kernel's rate above it cannot reach 5 times numpy. The default matrix is as fast as it was, so it is still not at twice plink2's speed. plink2 was not timed again.
+
 ## The marker files
 
 `variants` wrote 153 forms of the three files. None changed a frequency or a weight in silence. R's quotes and a heading in lower case were refused, and are now read.
