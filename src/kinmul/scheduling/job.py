@@ -123,8 +123,9 @@ class JobScheduler:
                 case Outranked(ahead_s):
                     self._lateness.allow_for(ahead_s)
                 case WorkerSilent(name) if self.remaining_s < HURRY_IF_IDLE_S:
-                    # It may only be busy. Repeats would then make its colleagues silent too.
-                    if self.remaining_s < HURRY_S or state.idle_outsider():
+                    # It may only be busy. Repeats would then make its colleagues silent too. But a textbook
+                    # code that waits never ends on a pool of short-lived workers.
+                    if self.remaining_s < HURRY_S or state.idle_outsider() or not self.plan.systematic:
                         self._lateness.give_up_on_all(state.by_name[name])
                         self._groups.relieve(state.by_name[name])
                 case WorkerDown(name, for_good):
