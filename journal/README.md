@@ -65,6 +65,7 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [Screening by a sample of the markers](the-sampled-screen.md)
 - [Checking the sampled screen](checking-the-sampled-screen.md)
 - [Frequencies, weights and groups](frequencies-weights-and-groups.md)
+- [The idle cores of a sampled job](the-idle-cores-of-a-sampled-job.md)
 
 ## PCA and PC-Relate
 
@@ -238,6 +239,7 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [What sets the tail at 600 workers](the-tail-at-600-workers.md)
 - [Why some runs took twice as long](slow-runs.md)
 - [The stall of 33 seconds](the-stall-of-33-seconds.md)
+- [Where the time goes on a pool](where-the-time-goes.md)
 
 ## Checking the promises
 
