@@ -332,7 +332,7 @@ POLICIES = {
         "pass",
         "however_many",
     ),
-    "idle workers allow more haste": ("job.py", " or state.idle_outsider():", ":", "fall_silent"),
+    "idle workers allow more haste": ("job.py", " or state.idle_outsider()", "", "fall_silent"),
     "silence counts only near the end": (
         "job.py",
         "self.remaining_s < HURRY_S",
