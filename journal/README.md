@@ -253,6 +253,7 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [Verdicts on the promises](verdicts-on-the-promises.md)
 - [The promises at full strength](the-promises-at-full-strength.md)
 - [Checking after the fixes](checking-after-the-fixes.md)
+- [A second reading of the main job](a-second-reading-of-the-main-job.md)
 
 ## The source and its tests
 

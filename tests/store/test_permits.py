@@ -87,7 +87,10 @@ async def test_a_gateway_writes_nothing_for_a_worker_but_bytes_with_the_keys_dig
     async with gateway(stores.config, "tables/job") as served:
         writer = served.worker().permits
         for name in key, absent:
-            assert (await writer._call(writer._writing, "PUT", permits.WRITE + name, b"x", 60)).status == 409
+            reply = await writer._call(
+                writer._writing, writer._gateways, "PUT", permits.WRITE + name, b"x", 60
+            )
+            assert reply.status == 409
         for name, body in (unknown, unknowns), ("marks/1", b"?"):
             with pytest.raises(Unavailable):
                 await writer.write(name, body)

@@ -72,8 +72,9 @@ def test_a_worker_keeps_to_its_memory_on_work_several_times_larger(
         assert (job.result(timeout=200)[:1009] == matrices.product(a.few, b)).all()
         job.delete()
     assert take_peak(actors) - idle < MEMORY // 1024
-    for worker in cluster.workers:
-        assert sum(of_those_left(lambda path: path.stat().st_size, worker.cache.iterdir())) <= 100 * MIB
+    # The workers of a machine share files by hard links, and with them the room for those files.
+    files = of_those_left(Path.stat, (path for worker in cluster.workers for path in worker.cache.iterdir()))
+    assert sum({each.st_ino: each.st_size for each in files}.values()) <= len(cluster.workers) * 100 * MIB
 
 
 def test_all_of_a_workers_threads_share_one_heap(cluster, idle):
