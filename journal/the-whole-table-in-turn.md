@@ -68,7 +68,7 @@ Only the third round had a quiet host. It gained **2.1 times at 0.0442 and 2.5 t
 
 So the arithmetic is saved, and the cores then stand idle: the tasks keep 18 of them busy at 0.0442, and 9 at 0.0884. With all cores busy the two jobs would take 33 and 14 s.
 A job of this size takes about 50 s however little it multiplies. That is the next bottleneck. At 60,000 people, [three causes were measured](one-worker-fills-a-machine.md#where-it-stands):
-every worker prepares nearly every band, two spares do all the checking, and the interpreter's lock. Nobody has profiled this size.
+every worker prepares nearly every band, two spares do all the checking, and the interpreter's lock. [This size was profiled later](the-idle-cores-of-a-sampled-job.md), and had other causes.
 
 Three ancestries, rare variants and the largest cohort that fits one machine were not timed against 5be2bace.
 
