@@ -8,6 +8,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | | bug | found by |
 | --- | --- | --- |
 | N1424 | [One stalled worker can make a job of a fraction of a second take half as long again](N1424-a-stall-costs-a-short-job-over-a-quarter.md) | a reviewing model |
+| R2540 | [A miscomputing worker was once not quarantined](R2540-a-miscomputing-worker-was-not-quarantined-once.md) | the suite |
 
 ## Settled
 
