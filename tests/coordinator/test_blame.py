@@ -63,7 +63,15 @@ def test_a_job_takes_back_a_worker_that_it_quarantined_once_that_is_released(ser
     [name] = culprit.workers
     restart(cluster, culprit, {"KINMUL_DRILL": "miscompute"})
     cluster.wait_for_state("live")
-    job = client.submit(a, b, p=1, q=3, workers=3, reuse=False)
+    for _ in range(5):  # R2540: a colleague may make the culprit's only tile, and leave nothing to blame
+        job = client.submit(a, b, p=1, q=3, workers=3, reuse=False)
+        wait_until(
+            lambda job=job: job.state == "done" or cluster.states()[name] == "quarantined", "an outcome"
+        )
+        if job.state != "done":
+            break
+        assert (job.result()[:] == matrices.product(A, B)).all()
+        print("done without blame:", [(each.worker, each.kind, each.outcome) for each in job.timeline()])
     cluster.wait_for_state("quarantined", culprit)
     await_lack_of_checker(job)
     restart(cluster, culprit)
