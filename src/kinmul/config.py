@@ -143,7 +143,7 @@ class WorkerSettings(Section, frozen=True, kw_only=True):
 
     @property
     def working_bytes(self) -> int:
-        """`memory_bytes`, or 2 GiB where no node has worked out a share, as on an operator's own Ray."""
+        """The memory to use: `memory_bytes`, or 2 GiB if no node has set that, as on your own Ray."""
         return self.memory_bytes or 2 * GIB
 
 

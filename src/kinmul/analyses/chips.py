@@ -30,12 +30,15 @@ class Rescaled(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def weights(variances: NDArray[np.float64]) -> Weights:
-    """Each marker's variance in whole units, for a tally. A marker that has none is skipped."""
+    """Returns each marker's variance in whole units, for a tally. A marker that has none is skipped."""
     return np.where(np.isnan(variances), SKIPPED, np.rint(variances * 2**WEIGHT_BITS)).astype(np.int64)
 
 
 def rescaled(weights: Weights, tally: Tally) -> Rescaled | None:
-    """From each sample's tally by those weights. None if chance explains all factors."""
+    """Finds the samples on another scale, from their tallies by those weights.
+
+    Returns None if chance explains all factors.
+    """
     variances = weights[weights != SKIPPED]
     calls = len(variances) - tally[:, MISSED]
     rows = np.flatnonzero(calls)

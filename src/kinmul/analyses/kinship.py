@@ -86,7 +86,9 @@ class KinshipReducer(Reducer, frozen=True, tag="kinship"):
         return screen.pays(self.minimum, markers, missing_share)
 
     def criterion(self) -> Criterion | None:
-        """With S = HETHET − 2·IBS0, the distance is het₁ + het₂ − 2S. A kept pair's is at most
+        """Returns what a sampled screen may demand of a pair, or None without a positive minimum.
+
+        With S = HETHET − 2·IBS0, the distance is het₁ + het₂ − 2S. A kept pair's is at most
         (2 − 4t)·min(het), and so its S is at least t·(het₁ + het₂). Lowering t covers the kinship's rounding.
         """
         if self.minimum is None or self.minimum <= 0:
@@ -96,7 +98,10 @@ class KinshipReducer(Reducer, frozen=True, tag="kinship"):
         return Criterion(KING, scores, scores - (min(self.minimum, 0.5) - 2.0**-40) * shared_hets)
 
     def least_share(self, markers: int) -> float:
-        """As measured on common variants: a quarter of 175,000 at the third degree."""
+        """Estimates the smallest share of the markers that a sample needs.
+
+        On common variants, we measured a quarter of 175,000 at the third degree.
+        """
         return 1 / (1 + (self.minimum or 0) ** 2 * markers / 110)
 
     def reduce(self, tile: ExactTile) -> NDArray[np.void]:

@@ -191,7 +191,7 @@ class ChanceEntries:
 
     @property
     def diagonal(self) -> NDArray[np.void]:
-        """Each sample's own record, in order, once all have been watched."""
+        """Returns each sample's own record, in order, once all have been watched."""
         found = np.concatenate(self._diagonals)
         return found[np.argsort(found["row"])]
 

@@ -136,7 +136,10 @@ class Drawn:
         return total
 
     def bars(self, margins: Sequence[NDArray[np.int64]], least: int) -> list[NDArray[np.int32]]:
-        """From both sides' B and from T. A pair may be kept if its P reaches the sum of its two bars."""
+        """Returns each sample's bar, from both sides' B and from T.
+
+        A pair may be kept if its P reaches the sum of its two bars.
+        """
         sampling = self.sampling
         cut = math.floor(UNIT * (sampling.mu * least - UNIT * sampling.bits * LN2) / sampling.lam)
         # Each sample takes half of the cut, rounded down. A bar that the clipping raises is so low that the

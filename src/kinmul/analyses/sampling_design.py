@@ -44,7 +44,8 @@ def spread_rows(samples: range, markers: int, shift: float = 0) -> list[range]:
 
 
 def classify(counts: Counts) -> Classes:
-    """Each marker's class, by its allele frequency. The rarer the minor allele, the narrower the class.
+    """Returns each marker's class, by its allele frequency. The rarer the minor allele, the narrower the
+    class.
 
     It uses integers alone, since all workers of a job must find the same classes.
     """
@@ -117,7 +118,9 @@ class _Model:
         self.first_lam = float(np.clip(gap / (spread + 1e-9), 1e-3, 2))
 
     def tables(self, logarithms: Floats) -> _Tables:
-        """From λ, from μ / (λ · rate), and from how much more often the heavier markers are drawn."""
+        """Builds the tables from λ, from μ / (λ · rate), and from how much more often the heavier markers are
+        drawn.
+        """
         lam, ratio, bend = np.exp(logarithms.clip(-8, 1).T)[:, :, None]
         chances = self._rate * np.expm1(-bend * lam) / np.expm1(-bend * lam * self.weights)
         chances = np.ceil(CERTAIN * np.minimum(1, chances))

@@ -40,7 +40,7 @@ def choose(
 
 
 def _cost(sampling: Sampling) -> float:
-    """Of product and recounts, in full products."""
+    """Returns the cost of the product and the recounts, in full products."""
     return sampling.share + ENTRIES_PER_RECOUNT * sampling.survivors
 
 

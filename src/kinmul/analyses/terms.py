@@ -76,7 +76,10 @@ class Rounding(msgspec.Struct, frozen=True, kw_only=True):
         markers: NDArray[np.signedinteger] | int,
         divisor: NDArray[np.float64] | float | None = None,
     ) -> NDArray[np.float64]:
-        """From each limb's sums over so many markers, by default divided by those. Over none it is NaN."""
+        """Joins the limbs' sums and divides them, by default by the number of markers.
+
+        No markers give NaN.
+        """
         bits = self.mean_bits or self.fraction_bits
         divisor = np.maximum(markers, 1.0) if divisor is None else divisor
         mean = np.rint(self.joined(sums) / divisor * 2.0 ** (bits - self.fraction_bits))

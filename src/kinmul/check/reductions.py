@@ -70,7 +70,10 @@ class Scale(NamedTuple):
 
 
 def large_entries(stored: Array, tile: Tile, minimum: float, found: Array | None) -> bool:
-    """`found` has the tile's large entries and perhaps others, if the check has listed them."""
+    """Says whether exactly the entries that reach the minimum are stored.
+
+    `found` has the tile's large entries and perhaps others, if the check has listed them.
+    """
     if found is not None:
         found = found[found[:, 2] >= minimum]
         order = np.argsort(found[:, 0] * np.int64(len(tile.columns)) + found[:, 1])
@@ -115,7 +118,10 @@ def _selected(selection: Selection, pairs: Fields) -> Fields:
 def relationships(
     stored: Array, tile: Tile, minimum: float | None, scale: Scale, recounted: Array | None
 ) -> bool:
-    """After the terms' limbs may come those of each pair's weight, and then its number of markers."""
+    """Says whether a stored tile of a relationship matrix follows from its products.
+
+    After the terms' limbs may come those of each pair's weight, and then its number of markers.
+    """
     error = 2.0 ** -(scale.mean_bits + 1)
     if recounted is not None and minimum is not None:
         rows, columns, sums, markers = tile.located(recounted)
@@ -138,7 +144,7 @@ def relationships(
 
 
 def by_matrix(products: Fields, matrices: int, *, leave_out: bool) -> Array | list[Fields]:
-    """Each matrix's sums, from each group's products in turn."""
+    """Returns each matrix's sums, from each group's products in turn."""
     if matrices == 1:
         return [products]
     groups = np.array(products, np.int64).reshape(matrices, -1, *products[0].shape)

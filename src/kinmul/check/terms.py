@@ -31,7 +31,7 @@ NOTHING = Given()
 
 
 def _alleles(counts: bytes, given: Given) -> tuple[NDArray[np.float64], ...]:
-    """Each marker's copies of the counted allele and of the other, and the samples that have them."""
+    """Returns each marker's copies of the counted allele and of the other, and the samples that have them."""
     if given.frequencies is not None:
         return given.frequencies * 2, 2 - given.frequencies * 2, np.ones(len(given.frequencies))
     none, one, two, _ = np.frombuffer(counts, "<i4").reshape(-1, 4).T
@@ -157,7 +157,7 @@ def expected(left: Sketch, right: Sketch, terms: NDArray[np.int32]) -> list[int]
 def expected_among(
     left: Sketch, right: Sketch, terms: NDArray[np.int32], among: NDArray[np.bool_]
 ) -> list[int]:
-    """As `expected`, over these markers alone."""
+    """Returns what `expected` gives over these markers alone."""
     if not among.any():
         return [0] * TRIALS
     first, end = int(among.argmax()) // 4, -(-(len(among) - int(among[::-1].argmax())) // 4)  # packed bytes

@@ -193,7 +193,7 @@ def _download(job: Job[Table | SparseTable], out: Path, json: bool) -> None:
 
 
 def _save_while_running(job: Job[Table], out: Path) -> Table:
-    """As `Job.save`, with a line for the job and then one for the rest of the download."""
+    """Saves as `Job.save` does, and shows a line for the job and then one for the rest of the download."""
     with showing_warnings(), ExitStack() as later_line:
         with drafting(job._service, out) as draft:
             with following(job) as show:

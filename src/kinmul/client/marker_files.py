@@ -223,7 +223,7 @@ class MarkerOptions:
         return [names[marker.chromosome].removeprefix("chr") for marker in source.labels.markers or ()]
 
     def unused_groups(self, matched: Matched) -> list[str]:
-        """Those that the user has named, and of which no marker is used."""
+        """Returns the groups that the user has named, and of which no marker is used."""
         lines = (each for lines in self.given["groups"]._by_id.values() for each in lines if each.number > 1)
         start = "not" * self.leave_out
         return sorted(
@@ -249,7 +249,10 @@ class MarkerOptions:
 
 
 def _turned(name: str, lines: list[_Line], source: Source) -> Iterator[bool]:
-    """For each marker, whether the cohort counts the file's REF. A bare value is of the counted allele."""
+    """Says for each marker whether the cohort counts the file's REF.
+
+    A bare value is of the counted allele.
+    """
     markers = source.labels.markers or []
     if not lines[0].fields[1:]:
         yield from [False] * len(lines)

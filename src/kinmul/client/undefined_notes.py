@@ -33,7 +33,7 @@ def describe(counts: NDArray[np.int64], ids: SourceLabels, *, sparse: bool) -> l
 
 
 def describe_between(counts: NDArray[np.int64], ids: SourceLabels, *, sparse: bool) -> list[str]:
-    """As `describe`, between two cohorts whose samples are `stacked`."""
+    """Describes the undefined entries between two cohorts whose samples are `stacked`."""
     rows = np.argsort(-counts, kind="stable")[: np.count_nonzero(counts)]
     who = f"The samples with most such pairs: {named(rows, ids)}. Leave out failed samples with --mind."
     return [f"{_of_pairs(int(counts.sum()) // 2, sparse)} {who}"] if len(rows) else []

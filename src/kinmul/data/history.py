@@ -182,7 +182,7 @@ def _batches_in(stage: Stage) -> int:
 
 
 def _latest_batches(steps: Sequence[Step]) -> Iterable[Batches]:
-    """Those since anything else has happened to the cohort."""
+    """Yields the batches that were appended after the cohort's last other step, the newest first."""
     for stage in reversed(stages(steps)):
         if not isinstance(stage, Batches):
             return
@@ -190,7 +190,10 @@ def _latest_batches(steps: Sequence[Step]) -> Iterable[Batches]:
 
 
 def _with_room(steps: Sequence[Step]) -> list[Step]:
-    """If the record is full, one step replaces its second half, and counts the batches that were in it."""
+    """Returns the steps, shortened if there are too many.
+
+    If the record is full, one step replaces its second half, and counts the batches that were in it.
+    """
     others = [at for at, step in enumerate(steps) if step.step != APPEND]
     if len(others) <= MOST_OTHER_STEPS:
         return list(steps)

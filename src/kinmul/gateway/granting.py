@@ -104,7 +104,7 @@ class Grantor:
         return http.Reply(HTTPStatus.OK, headers={"ETag": f"xxh3-{checksum}"})
 
     async def _writable(self, names: Collection[str]) -> set[str]:
-        """Those of these keys that a worker may create."""
+        """Returns those of the keys that a worker may create."""
         if time.monotonic() > self._live_until:
             self._live, self._live_until = set(), time.monotonic() + LIVE_S
         live, prefixes = self._live, {key: keys.prefix_of(key) for key in names if _DATA.fullmatch(key)}

@@ -64,7 +64,10 @@ class _Link:
         self.is_prompt = True
 
     def send(self, line: bytes) -> Future[None]:
-        """Nothing queues up behind a node that is silent."""
+        """Sends the line, unless a slow node has yet to answer the last one.
+
+        Nothing queues up behind a node that is silent.
+        """
         if self.is_prompt or not self._last or self._last.done():
             self._last = self._thread.submit(self._exchange, line)
         return self._last

@@ -80,7 +80,7 @@ class Witness:
         self._require_the_same_run()
 
     async def witnessed_if_possible(self, *, is_job: bool = False) -> None:
-        """As `witnessed`, but it returns also if neither the store nor enough workers can be told."""
+        """Waits as `witnessed` does, but returns also if neither the store nor enough workers can be told."""
         try:
             await self.witnessed(is_job=is_job)
         except Unavailable:

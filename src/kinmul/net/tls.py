@@ -26,7 +26,10 @@ def for_store(config: Config, host: str = "127.0.0.1") -> Tls:
 
 
 def for_ledger(config: Config) -> Tls | None:
-    """For PostgreSQL, which does without TLS only on loopback. Its callers need only the authority."""
+    """Returns the ledger's certificates.
+
+    PostgreSQL does without TLS only on loopback. Its callers need only the authority.
+    """
     if config.tls or not config.ledger_tls:
         return config.tls
     return _self_issued(f"ledger {config.secrets.ledger_password}", "127.0.0.1")
@@ -38,7 +41,10 @@ def pool_context(config: Config, *, server: bool = False) -> PoolContext:
 
 
 def gateway_trust(config: Config) -> PoolContext:
-    """For a worker's calls to the gateways. One without a certificate of its own shows the pool's."""
+    """Returns the context for a worker's calls to the gateways.
+
+    A gateway without a certificate of its own shows the pool's.
+    """
     if config.tls is None:
         return pool_context(config)
     trust = PoolContext(ssl.PROTOCOL_TLS_CLIENT)

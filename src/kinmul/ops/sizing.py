@@ -77,7 +77,10 @@ def share_in_node(machine: Machine, workers: int, given: WorkerSettings) -> Work
     memory_bytes = _memory_bytes(_node_bytes(machine), workers, BYTES_PER_CORE * max(1, cores))
 
     def on_disk(setting: int, default: int) -> int:
-        """Where the disk is small, several workers divide the room that one would have had."""
+        """Returns one worker's share of the disk.
+
+        Where the disk is small, several workers divide the room that one would have had.
+        """
         share = max(default // workers, _disk_bytes(machine, workers))
         return min(setting, share) if setting == default else setting
 

@@ -110,7 +110,10 @@ class Permits:
         await self._http.close()
 
     def _write_files(self, permits: Mapping[str, Permit]) -> dict[str, Path]:
-        """They are not synced, since a worker that restarts asks for all of them again."""
+        """Writes each permit to a file, and returns the paths.
+
+        They are not synced, since a worker that restarts asks for all of them again.
+        """
         self._folders[0].mkdir(mode=0o700, exist_ok=True)
         files = {key: self._folders[0] / key.replace("/", ".") for key in permits}
         draft = self._folders[0] / "draft"

@@ -20,6 +20,6 @@ class _Loop(asyncio.SelectorEventLoop):
 
 
 def run(work: Coroutine[Any, Any, T]) -> T:
-    """As `asyncio.run`, but an answer that comes after the end is dropped quietly."""
+    """Runs the coroutine as `asyncio.run` does, but quietly drops an answer that comes after the end."""
     with asyncio.Runner(loop_factory=_Loop) as runner:
         return runner.run(work)

@@ -141,7 +141,9 @@ def reply_of_runs(
     primes: tuple[int, ...],
     stop: Stop | None = None,
 ) -> list[Residues]:
-    """As `reply`, where each run of markers has a weight, as in `kernel.product_of_runs`."""
+    """Computes a reply as `reply` does, where each run of markers has a weight, as in
+    `kernel.product_of_runs`.
+    """
     totals: list[NDArray[np.int64] | int] = [0] * len(primes)
     for weight, markers in equal_runs(levels):
 

@@ -23,7 +23,7 @@ def by_weight(weights: NDArray[np.int32]) -> tuple[NDArray[np.int32], NDArray[np
 
 
 def equal_runs(levels: NDArray[np.int32]) -> list[tuple[int, range]]:
-    """Each weight with its markers, from the runs' weights in ascending order."""
+    """Returns each weight with its markers, from the runs' weights in ascending order."""
     weights, firsts, counts = np.unique(levels, return_index=True, return_counts=True)
     spans = zip(weights.tolist(), WEIGHED * firsts, WEIGHED * (firsts + counts), strict=True)
     return [(weight, range(start, end)) for weight, start, end in spans]

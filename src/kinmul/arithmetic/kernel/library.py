@@ -81,7 +81,10 @@ class AddressedRows:
 
 
 def row_addresses(segments: Sequence[tuple[int, int, int]]) -> NDArray[np.int64]:
-    """Each segment is its first row's address, its stride, and its number of rows."""
+    """Returns the address of every row of these segments.
+
+    Each segment is its first row's address, its stride, and its number of rows.
+    """
     firsts, strides, counts = np.array(segments, np.int64).reshape(-1, 3).T
     tops = np.cumsum(counts) - counts
     return np.repeat(firsts - tops * strides, counts) + np.repeat(strides, counts) * np.arange(counts.sum())

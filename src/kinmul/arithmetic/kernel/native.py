@@ -144,7 +144,7 @@ class Native:
         return out
 
     def _reordered(self, block: Rows, start: int, end: int, order: NDArray[np.int32]) -> Rows:
-        """With its rows of padding."""
+        """Returns a copy of the block with its markers in this order, followed by its rows of padding."""
         copy = self.reorder(block, start, end, order)
         return [copy, height(block) - len(copy)]
 

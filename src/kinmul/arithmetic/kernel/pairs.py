@@ -39,7 +39,7 @@ def count_pairs(
 def multiply_pairs(
     left: Rows, right: Rows, pairs: NDArray[np.intp], markers: int, stop: Stop, path: str | None = None
 ) -> NDArray[np.int32]:
-    """As `count_pairs`, with one count for each pair: its entry of A·Bᵀ."""
+    """Returns each listed pair's entry of A·Bᵀ, as a column."""
     if (path := path or usable_paths()[0]) != "numpy":
         return _for_pairs(path, "multiply_pairs", 1, left, right, pairs, markers, stop)
     terms = np.broadcast_to(np.outer(DOSAGE, DOSAGE).ravel() << COUNT_BITS, (markers, 16))

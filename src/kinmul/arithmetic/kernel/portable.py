@@ -104,7 +104,10 @@ def reorder(rows: Rows, start: int, end: int, order: NDArray[np.int32]) -> Packe
 def product_of_runs(
     left: Share, right: Share, levels: NDArray[np.int32], stop: Stop | None = None, prefer: Form | None = None
 ) -> NDArray[np.int32]:
-    """As `weighted_product`, where each run of WEIGHED markers has one weight. Entries must be under 2³⁰."""
+    """Multiplies as `weighted_product` does, where each run of WEIGHED markers has one weight.
+
+    Entries must be under 2³⁰.
+    """
     total = np.zeros((left.height, right.height), np.int32)
     for level, markers in equal_runs(levels):
         a, b = (

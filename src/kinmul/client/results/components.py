@@ -139,7 +139,9 @@ class Components(Scores):
 
     @property
     def frequencies(self) -> NDArray[np.float64]:
-        """Of each marker's counted allele, among the training samples. NaN if it has no loading."""
+        """The frequency of each marker's counted allele among the training samples, or NaN if the marker has
+        no loading.
+        """
         return unfolded(self._answer.by_marker[:, 0])
 
     @property

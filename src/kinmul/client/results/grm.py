@@ -175,7 +175,7 @@ class RelationshipMatrix(_Matrix, TiledMatrix[np.float64]):
         return pandas.DataFrame(self.to_numpy(), index=labels, columns=labels)
 
     def undefined_entries(self) -> NDArray[np.int64]:
-        """For each sample, how many entries of its row are NaN. It may download the matrix."""
+        """Returns, for each sample, how many entries of its row are NaN. It may download the matrix."""
         count_undefined([self])
         return cast(NDArray[np.int64], self._undefined)
 
@@ -268,7 +268,7 @@ def count_undefined(matrices: Matrices) -> None:
 
 
 def _layers(matrices: Matrices, data: bytes) -> NDArray[np.float64]:
-    """For each matrix, a tile's entries, and then their numbers of markers if those differ."""
+    """Returns, for each matrix, a tile's entries, and then their numbers of markers if those differ."""
     first = matrices[0]
     layers = np.frombuffer(storage.expand(data), "<f8").reshape(
         -1, 1 + _has_missing(first), *first.tile_shape
@@ -381,7 +381,10 @@ class SparseRelationshipMatrix(_Matrix):
         return entries
 
     def undefined_entries(self) -> NDArray[np.int64]:
-        """For each sample, with how many samples it shares no called marker. It may download the matrix."""
+        """Returns, for each sample, with how many samples it shares no called marker.
+
+        It may download the matrix.
+        """
         if not self._records_undefined:
             raise Refused(
                 "bad-input",
@@ -440,7 +443,7 @@ class SparseRelationshipMatrix(_Matrix):
         return "reviews_missing" in reducer or (self.outline.reducer == "grm" and not _has_missing(self))
 
     def _records(self, progress: Progress | None = None) -> NDArray[np.void]:
-        """As `read`, without its warnings."""
+        """Returns what `read` does, without its warnings."""
         return records.in_order(np.concatenate(list(self._parts(progress))))
 
     def _notes(self) -> dict[str, object]:
@@ -511,7 +514,7 @@ def method_of(result: StoredResult) -> str:
 
 
 def lists_of(result: StoredResult) -> dict[str, Any]:
-    """As `marker_lists.Described` has them."""
+    """Returns the result's lists of markers, in the form of `marker_lists.Described`."""
     return cast(dict[str, Any], reducer_of(result).get("lists", {}))
 
 

@@ -38,7 +38,9 @@ class _Between(grm._Described):
         return grm.statement(self) + ("" if cutoff is None else f" It has the entries from {cutoff:g} up.")
 
     def undefined_entries(self) -> NDArray[np.int64]:
-        """For each sample of A and then of B, with how many of the others it shares no called marker."""
+        """Returns, for each sample of A and then of B, with how many of the others it shares no called
+        marker.
+        """
         if self._undefined is None and grm._has_missing(self):
             self._read_all()
         return np.zeros(sum(self.shape), np.int64) if self._undefined is None else self._undefined

@@ -166,7 +166,7 @@ def compare_between(
     progress: Progress | None,
     given: GivenFiles,
 ) -> tuple[str, ...]:
-    """As `compare`, for the matrix between two cohorts. `saved` reads a whole one. Returns any caveats."""
+    """Checks the matrix between two cohorts, and returns any caveats. `saved` reads a whole matrix."""
     formula, shape = Formula(notes, sides, given, path), (sides[0].samples, sides[1].samples)
     lines = np.empty(0, _LINE) if saved else pair_verification._read(path, *sides, _LINE)
     if np.any(np.diff(lines["row"] * shape[1] + lines["column"]) <= 0):

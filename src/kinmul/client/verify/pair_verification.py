@@ -67,7 +67,7 @@ class _Screen:
     def places(
         self, top: int, left: int, rows: Sequence[rescreen.Packed], listed: NDArray[np.void]
     ) -> recount.Places | None:
-        """Those that survive or are listed. None if the whole block is to be counted."""
+        """Returns the pairs that survive or are listed, or None if the whole block is to be counted."""
         if not self._draw:
             return None
         keys = (False, top), (not self._within, left)

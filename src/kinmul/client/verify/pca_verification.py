@@ -193,7 +193,10 @@ def spans_components(source: Source, designs: Floats, trains: NDArray[np.bool_])
 
 
 def _spans(cohort: "_Cohort", designs: Floats, trains: NDArray[np.bool_], *, marks: bool) -> bool:
-    """As `spans_components`. Without `marks` every marker has a loading, as in earlier versions."""
+    """Makes the test of `spans_components`.
+
+    Without `marks` every marker has a loading, as in stored results of earlier versions.
+    """
     source, calls = cohort.source, cohort.calls()
     ways = [False, True] if trains.sum() > _PAIRS_COUNTED else [True]
     trains, others = trains & (calls > 0), ~trains & (calls > 0)
@@ -233,7 +236,10 @@ class _Relationships:
         return np.asarray(self._projected(self.by_marker(vectors)) + self.correction(vectors))
 
     def loadings(self, vectors: Floats, values: Floats, *, marks: bool) -> tuple[Floats, bool]:
-        """As docs/pca.md defines them, and whether any is no plain sum. With `marks`, some may be NaN."""
+        """Returns the loadings that docs/pca.md defines, and whether any is no plain sum.
+
+        With `marks`, some may be NaN.
+        """
         cohort, count, summed = self._cohort, len(vectors), self.by_marker(vectors) / values
         noise = np.square(1 + np.sqrt(count * (np.square(vectors) / self._calls).sum(axis=0)))
         misses = np.linalg.norm(self._projected(summed) - vectors, axis=0)
@@ -362,7 +368,7 @@ class _Cohort:
         return np.concatenate(list(self.each(lambda _, codes: recheck_pca.calls(codes))))
 
     def project(self, loadings: Floats) -> Floats:
-        """Each sample's mean over its calls at the markers whose loadings are not NaN, or else NaN."""
+        """Projects each sample, by its calls at the markers that have loadings. Without any it gets NaN."""
         some = self.at(counted := ~np.isnan(loadings[:, 0]))
         calls = some.calls()
         return np.asarray(some.times(loadings[counted]) / np.where(calls > 0, calls, np.nan)[:, None])
@@ -382,7 +388,9 @@ class _Cohort:
             self._progress(done, max(done, self.expected_sweeps))
 
     def totals_among(self, trains: NDArray[np.bool_]) -> Floats:
-        """For each marker, the number of these samples that are called, and their copies of the allele."""
+        """Returns, for each marker, the number of these samples that are called, and their copies of the
+        allele.
+        """
         parts = self.each(lambda rows, codes: recheck_pca.totals(codes[trains[rows]]))
         return np.asarray(sum(parts, np.zeros((2, 1), np.int64)), np.float64)
 

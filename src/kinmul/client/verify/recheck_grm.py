@@ -29,7 +29,9 @@ def standardisation(
     haploid: bool = False,
     at_mean: bool = False,
 ) -> NDArray[np.float64]:
-    """For each marker, the mean to take from its genotypes, their factor, and its weight if it counts."""
+    """Returns, for each marker, the mean to take from its genotypes, their factor, and its weight if it
+    counts.
+    """
     called, copies = totals
     frequency, other = np.array([copies, 2 * called - copies]) / np.maximum(2 * called, 1)
     is_known = called > 0

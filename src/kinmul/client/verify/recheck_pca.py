@@ -43,7 +43,7 @@ def standardised(codes: NDArray[np.uint8], frequencies: Floats) -> Floats:
 
 
 def share_a_marker(left: NDArray[np.uint8], right: NDArray[np.uint8], markers: int) -> NDArray[np.bool_]:
-    """For each pair of these packed rows, whether some marker is called in both."""
+    """Says for each pair of these packed rows whether some marker is called in both."""
     found = np.zeros((len(left), len(right)), bool)
     for first in range(0, markers, _SLAB):
         slabs = (side[:, first // 4 : (first + _SLAB) // 4] for side in (left, right))

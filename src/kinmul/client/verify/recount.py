@@ -84,7 +84,7 @@ def products(first: NDArray[np.uint8], second: NDArray[np.uint8], markers: int) 
 
 
 def count_some(first: NDArray[np.uint8], second: NDArray[np.uint8], markers: int, at: Places) -> Counts:
-    """As `count`, of the pairs at these places alone. The others get a kinship of −∞."""
+    """Counts the pairs at these places alone. The others get a kinship of −∞."""
     counts = np.zeros((5, len(first), len(second)), np.int64)
     counts[2] = 1
     for rows, columns, (a, b) in _by_genotype(first, second, markers, at):
@@ -98,7 +98,7 @@ def count_some(first: NDArray[np.uint8], second: NDArray[np.uint8], markers: int
 def some_products(
     first: NDArray[np.uint8], second: NDArray[np.uint8], markers: int, at: Places
 ) -> NDArray[np.int64]:
-    """As `products`, at these places alone. The other entries are −1."""
+    """Computes the products at these places alone. The other entries are −1."""
     entries = np.full((len(first), len(second)), -1, np.int64)
     for rows, columns, (a, b) in _by_genotype(first, second, markers, at):
         entries[rows, columns] = sum(i * j * _ones(a[i] & b[j]) for i in (1, 2) for j in (1, 2))

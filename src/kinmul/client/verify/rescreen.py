@@ -100,7 +100,7 @@ class Draw:
         self._terms = np.pad(terms, ((0, -len(terms) % 4), (0, 0))).reshape(-1, 4, 4)  # filler adds nothing
 
     def own_scores(self, rows: Packed) -> NDArray[np.int64]:
-        """Each row's Σ u + Σ v, rounded up to a whole number."""
+        """Returns each row's Σ u + Σ v, rounded up to a whole number."""
         totals = np.zeros(len(rows), np.int64)
         for at in range(0, rows.shape[1], _BYTES):
             terms = self._terms[at : at + _BYTES]

@@ -307,7 +307,10 @@ def _verify_between(
 
 
 def _entries_at(saved: _Saved, rows: Numbers, columns: Numbers) -> NDArray[np.float64]:
-    """In these ascending rows and columns. A sample's rows lie far apart, so they are read one by one."""
+    """Reads the entries in these ascending rows and columns.
+
+    A sample's rows lie far apart, so they are read one by one.
+    """
     across = slice(columns[0], columns[-1] + 1)
     runs = np.split(rows, np.flatnonzero(np.diff(rows) > 1) + 1)
     parts = (_entries(saved, slice(run[0], run[-1] + 1), across)[:, columns - columns[0]] for run in runs)

@@ -44,7 +44,9 @@ class Silences:
         return {name: missed * BEAT_S for name, missed in self._missed.items() if missed >= MISSED_BEATS}
 
     def unheard(self, names: Iterable[str]) -> dict[str, float]:
-        """As `after` gave it, but also with those of `names` that have yet to find the present server."""
+        """Returns for how many seconds each silent worker has been unheard, including those that have yet to
+        find the present server.
+        """
         missed = {name: self._missed.get(name, self._own_beats) for name in names}
         return {name: beats * BEAT_S for name, beats in missed.items() if beats >= MISSED_BEATS}
 

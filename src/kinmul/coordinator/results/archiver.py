@@ -59,7 +59,10 @@ def streams_for(config: Config) -> int:
 
 
 def resting_bytes(config: Config, live_workers: int) -> int:
-    """For each holder. All archivers together leave the backlog at half the size at which new jobs wait."""
+    """Returns how many bytes may rest unarchived on each holder.
+
+    All archivers together leave the backlog at half the size at which new jobs wait.
+    """
     share = backlog_limit(config, live_workers) // max(1, live_workers)  # each segment has two holders
     return min(share, config.worker.tile_bytes // 4) // max(1, len(config.nodes_of("coordinator")))
 
@@ -167,7 +170,10 @@ class Archiver:
         self._backlog.yielding = await self._ledger.archive.is_anyone_uploading()
 
     async def _pass_late_holders(self) -> None:
-        """By itself and for all tables, since a reader must wait neither for the store nor for a lease."""
+        """Has segments computed again whose readers wait.
+
+        It runs by itself and for all tables, since a reader must wait neither for the store nor for a lease.
+        """
         busy = self._backlog.tables or any(session.holdings for session in self._pool.sessions.values())
         await asyncio.sleep(BUSY_S if busy else IDLE_S / 2)
         if await late_reads.compute_again(self._ledger, self._pool):

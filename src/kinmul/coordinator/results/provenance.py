@@ -208,7 +208,7 @@ def markers_compared(few: CohortFacts, labels: models.Labels, panel: CohortFacts
 
 
 def _as_aligned(few: _Input, panel: _Input) -> tuple[_Input, _Input, int] | None:
-    """If `few` were spread over this panel, gives the panel back its steps. Adds the markers compared.
+    """Gives the panel back its steps if `few` were spread over it, and adds the markers compared.
 
     `compared_digest` is the hash of an input at those markers alone, or None if nobody has taken it.
     """

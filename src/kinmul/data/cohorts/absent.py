@@ -158,7 +158,7 @@ def refuse_stored_gaps(source: Source, missing_calls: int, reading: Reading, wor
 def settle_sites(
     a: Source, b: Source, reading: Reading, *, a_is_fixed: bool
 ) -> tuple[Source, Source, Alignment | None]:
-    """Before two cohorts are aligned, gives each the 0/0 sites that its word calls for, or asks for the word.
+    """Gives each cohort, before aligning, the 0/0 sites that its word calls for, or asks for the word.
 
     Also returns their alignment, if that has not changed. `a_is_fixed` says that A can gain no markers.
     """

@@ -85,7 +85,10 @@ def _refuse_unlike(a: Source, b: Source) -> None:
 
 
 def _refuse_shared_ids(a: Source, b: Source) -> None:
-    """Each cohort's own duplicates were allowed before. A sample without a family fits any FID."""
+    """Refuses a sample ID that both cohorts have.
+
+    Each cohort's own duplicates were allowed before. A sample without a family fits any FID.
+    """
     families: dict[str, set[str]] = {}
     for row, iid in enumerate(a.labels.samples or ()):
         families.setdefault(iid, set()).add(a.labels.fid(row))

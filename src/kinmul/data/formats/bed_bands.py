@@ -154,7 +154,10 @@ class Bands:
         return self._bands[top]
 
     def _load(self, top: int) -> Packed:
-        """Each thread makes one long call. Threads that make many short ones end up sharing one core."""
+        """Reads the band of samples that begins at `top`.
+
+        Each thread makes one long call. Threads that make many short ones end up sharing one core.
+        """
         band, kept = self._memory()[: self.samples - top], self._kept[top : top + self._height]
         first = int(kept[0]) // 4 * 4
 

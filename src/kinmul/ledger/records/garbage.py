@@ -214,7 +214,9 @@ WHERE NOT EXISTS (SELECT FROM tombstones WHERE prefix = asked OFFSET 0) AND (
 
 
 async def live_prefixes(database: Database, prefixes: Collection[str]) -> set[str]:
-    """Those of the prefixes, written as 'tables/ID', that the ledger knows and has not called garbage."""
+    """Returns those of the prefixes, written as 'tables/ID', that the ledger knows and has not called
+    garbage.
+    """
     return {row["asked"] for row in await database.run(_LIVE, {"prefixes": list(prefixes)}, confirm=False)}
 
 

@@ -190,7 +190,10 @@ class Members:
         return True
 
     async def _change(self, update: str, name: str, key: str | None) -> bool:
-        """False if there is no such worker or machine. Nothing changes if `key` was used before."""
+        """Updates a worker, or all workers of a machine.
+
+        False if there is no such worker or machine. Nothing changes if `key` was used before.
+        """
         values, meant = {"name": name, "key": key}, "%(name)s IN (name, machine)"
         found = await self._database.run(f"SELECT name, machine FROM members WHERE {meant}", values)
         if not found:

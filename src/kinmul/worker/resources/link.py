@@ -126,7 +126,7 @@ class Link:
         os.close(self._descriptor)
 
     def _look_soon(self, after_s: float = 0) -> None:
-        """Once for all that happens in this turn of the event loop."""
+        """Schedules one look at the queue, for all that happens in this pass of the event loop."""
         if self._timer:
             self._timer.cancel()
         self._timer = asyncio.get_running_loop().call_later(after_s, self._look)

@@ -65,7 +65,7 @@ class UsageMeter:
 
 
 def _queued_s() -> dict[int | None, float]:
-    """For how long each thread has been ready to run without getting a core, by Linux's own count.
+    """Returns how long each thread has been ready to run without getting a core, by Linux's own count.
 
     A thread that waits for the interpreter's lock is not ready, so that does not pass for a busy machine.
     """

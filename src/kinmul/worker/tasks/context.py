@@ -156,7 +156,7 @@ class JobContext:
         return found
 
     def band_key(self, name: str, side: int, span: range) -> tuple[str, range]:
-        """Where `totals` has what `of_band` has worked out."""
+        """Returns the key under which `totals` keeps what `of_band` has worked out."""
         return f"{name} {(self.plan.a, self.plan.b)[side].digest}", span
 
     def product_turn(self, effort: Effort, needed_bytes: int) -> AbstractAsyncContextManager[None]:

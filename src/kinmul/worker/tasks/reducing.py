@@ -64,7 +64,7 @@ async def as_checked(context: JobContext, tile: int, products: Products, effort:
 async def of_survivors(
     context: JobContext, tile: int, sampled: Entries | sketching.Searched, effort: Effort
 ) -> ExactTile:
-    """As `as_checked`, from a sampled product that has passed."""
+    """Recounts the surviving pairs of a sampled product that has passed."""
     recounted = await sketching.recount_sampled(context, tile, sampled, effort)
     return replace(await _exact(context, tile, [], effort), recounted=recounted)
 
