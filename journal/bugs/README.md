@@ -14,6 +14,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
+| R2600 | [First reads hold their user's turns while the witnesses are away](R2600-first-reads-hold-their-users-turns-while-witnesses-are-away.md) | the suite |
 | N2481 | [`verify` ignores `--missing mean`, and `--min` between two cohorts](N2481-verify-ignores-two-given-options.md) | a testing model |
 | N2480 | [A merge forgets what its parts' absent sites mean](N2480-a-merge-forgets-what-absent-sites-mean.md) | a testing model |
 | N2500 | [Two monitors of a larger store may go on from an old disk](N2500-two-monitors-go-on-from-an-old-disk.md) | a testing model |

@@ -119,12 +119,13 @@ def test_readers_that_wait_for_the_workers_hold_up_none_of_their_users_other_req
         for node in cluster.workers:
             node.freeze()
         readers = [threads.submit(read) for _ in range(8)]
-        for _ in range(50):
-            user.ask("GET", f"/jobs/{job.id}/manifest")
-        waited = not any(reader.done() for reader in readers)
-        for node in cluster.workers:
-            node.thaw()
-        assert waited
+        try:
+            for _ in range(50):
+                user.ask("GET", f"/jobs/{job.id}/manifest")
+            assert not any(reader.done() for reader in readers)
+        finally:
+            for node in cluster.workers:
+                node.thaw()
     assert {digest(reader.result()) for reader in readers} == {job.result().manifest.chunks[0]}
 
 

@@ -12,9 +12,12 @@ from starlette.responses import Response
 
 from kinmul.coordinator.api import sparse, tables
 from kinmul.coordinator.api.gate import RequestGate
+from kinmul.coordinator.api.route_limits import BODY_BYTES
+from kinmul.coordinator.user_limits import AT_ONCE
 from kinmul.errors import Unavailable
 from kinmul.integrity import marks, memory
 from kinmul.integrity.witness import Witness
+from kinmul.ledger.access.audit import read_entries
 from kinmul.store.client import Missing
 from tests import needs
 from tests.ledger.conftest import desk, server  # noqa: F401 (fixtures)
@@ -144,3 +147,31 @@ async def test_so_is_one_that_gets_a_new_entry_just_after_a_read_that_needed_non
         await witness.reads_witnessed(*gate.reads_witnessed.await_args.args)
         waits.append(witness.witnessed.await_count)
     assert waits == [1, 1, 2]
+
+
+@pytest.mark.parametrize(("size", "waiting"), [(BODY_BYTES, 3 * AT_ONCE), (BODY_BYTES + 1, AT_ONCE)])
+async def test_short_answers_wait_for_their_witnesses_without_their_users_turns(size: int, waiting: int):
+    """R2600. A long answer keeps its turn, which is what limits the memory of such answers."""
+
+    async def route(*request) -> None:
+        read_entries.get().add(1)
+        await Response(bytes(size))(*request)
+
+    witnessed = asyncio.Event()
+
+    async def wait(*_: object) -> None:
+        await witnessed.wait()
+
+    service = MagicMock(witness=Mock(reads_witnessed=AsyncMock(side_effect=wait)), ledger=AsyncMock())
+    service.config.secrets.admin_token = "token"
+    gate, send = RequestGate(route, service), AsyncMock()
+    scope = {"type": "http", "method": "POST", "path": "/v1/jobs/j/urls"}
+    scope["headers"] = [(b"authorization", b"Bearer token")]
+    served = asyncio.gather(*(gate(scope | {"state": {}}, AsyncMock(), send) for _ in range(3 * AT_ONCE)))
+    for _ in range(100):  # nothing here waits for I/O or a clock
+        await asyncio.sleep(0)
+    assert service.witness.reads_witnessed.await_count == waiting
+    send.assert_not_awaited()
+    witnessed.set()
+    await served
+    assert [call.args[0].get("status") for call in send.await_args_list].count(200) == 3 * AT_ONCE

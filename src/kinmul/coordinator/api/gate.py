@@ -25,6 +25,7 @@ from contextlib import (
 from functools import cache
 
 import msgspec
+from starlette.datastructures import Headers
 from starlette.requests import ClientDisconnect, Request
 from starlette.responses import Response
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
@@ -162,6 +163,8 @@ class RequestGate:
                 elif message.get("status", 400) < 400 and limits.confirms:
                     await self._service.witness.witnessed(is_job=_request_line(scope) == _SUBMISSION)
                 elif message.get("status", 400) < 400 and read:
+                    if turn and _is_short(message):  # witnesses that are away take seconds to give up on
+                        turn.give_back()
                     await self._service.witness.reads_witnessed(user.name, read)
                 await send(message)
 
@@ -292,6 +295,12 @@ async def _waiting_for_store(seconds: float | None) -> AsyncIterator[None]:
         if deadline.expired():
             raise Unavailable(f"the store did not answer in {seconds:g} s") from None
         raise
+
+
+def _is_short(start: Message) -> bool:
+    """Whether a response is complete, and so short that it needs no turn to limit its memory."""
+    length = Headers(raw=start["headers"]).get("content-length")
+    return length is not None and int(length) <= BODY_BYTES
 
 
 def _request_line(scope: Scope) -> str:
