@@ -1,5 +1,22 @@
 # Where the main job's time goes on the target's pool
 
+## The questions of the second series, written before the machines were borrowed
+
+The first series, below, found that workers mostly wait for their inputs, and that a read uses under half of the client's link. One machine has neither links between workers nor a link to its client, so it cannot show whether a remedy works.
+
+On eight racks of three nodes, with each candidate and its parent in turn on the same machines:
+
+1. Do the changes to fetching cut the bytes that workers receive, and does the job end sooner for that?
+2. Do the changes to reading and uploading bring the dense table nearer to what the client's link needs?
+3. Why did 42 of the million's checks fail without a verdict, and what were the 600 SSL errors in those logs?
+4. What does the loss of a rack cost a job of related pairs?
+
+On eight racks of twelve, once, with the version that is released:
+
+5. How long do the dense table and the million take, and where does the time go? What does a lost rack cost the dense table?
+6. What do small stored jobs take beside them, until their whole table is on disk? What does a lookup of 94 new people in the million take?
+7. On 600 one-core workers, is the p99 with 5% impaired worse than that of 0.2.0?
+
 ## The questions, written before the machines were borrowed
 
 The target's pool is eight machines of 96 cores that also hold the store, the ledger and the coordinators. Its clock runs from a command's first byte until the whole answer is on the user's disk.
