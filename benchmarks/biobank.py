@@ -19,6 +19,7 @@ from kinmul.data.labels import Marker, SourceLabels
 
 HAPLOTYPE_BITS = 10
 EVERY = 20
+BATCHES = 10  # that lack different markers
 # The share of each of the two haplotypes that is copied: by a duplicate, a child, a sibling, and a relative
 # of the second and of the third degree.
 COPIED = np.array([(1, 1), (1, 0), (0.5, 0.5), (0.5, 0), (0.25, 0)])
@@ -38,6 +39,11 @@ class Biobank:
     markers: int
     seed: int = 0
     missing: float = 0  # the share of calls
+    batch: int = 0  # if given, each batch of so many people also lacks its own 0% to 4% of the markers
+
+    def name(self, samples: int) -> str:
+        """Returns the name under which the first so many people are stored."""
+        return f"biobank-{samples}-{self.markers}-{self.seed}-{self.missing}-{self.batch}"
 
     def source(self, start: int, stop: int) -> Source:
         """These people, with their IDs and markers, for `client.upload` or `kinmul.kinship`."""
@@ -48,7 +54,7 @@ class Biobank:
             samples=stop - start,
             markers=self.markers,
             read=lambda lo, hi: self.packed(np.arange(start + lo, start + hi)),
-            missing="pairwise" if self.missing else "refuse",
+            missing="pairwise" if self.missing or self.batch else "refuse",
             labels=SourceLabels(ids, ids, self._marker_labels),
         )
 
@@ -68,6 +74,8 @@ class Biobank:
         rows = both[:, 0, :width] + both[:, 1, :width]
         if self.missing:
             rows |= sliding_window_view(self._gaps, width)[own % _TAPE_BYTES]
+        if self.batch:
+            rows |= self._lacked[people // self.batch % BATCHES]
         rows[:, -1] |= 0xFF00 >> 2 * (-self.markers % 4) & 0xFF
         return rows
 
@@ -137,6 +145,12 @@ class Biobank:
         return 3 * _pack(
             np.random.default_rng(2).random(4 * (_TAPE_BYTES + self.markers), "f") < self.missing
         )
+
+    @cached_property
+    def _lacked(self) -> NDArray[np.uint8]:
+        """For each batch, a packed row that has no call at the markers which the batch lacks."""
+        draws = np.random.default_rng(3).random((BATCHES, 4 * -(-self.markers // 4)))
+        return 3 * _pack(draws < np.arange(BATCHES)[:, None] % 5 / 100)
 
     @cached_property
     def _marker_labels(self) -> list[Marker]:

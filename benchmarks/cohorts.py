@@ -15,6 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 Values = Literal["rare", "common"]
+Weighed = tuple[NDArray[np.int64], NDArray[np.int64]]  # a weight for each column, and a sum for each row
 
 FOUNDERS = 1024
 CHROMOSOMES = 3
@@ -117,6 +118,25 @@ def wrong_entries(block: NDArray, a: Cohort, b: Cohort, rows: slice, columns: sl
         expected = sum(table[down].take(across, axis=1, mode="wrap") for table, down, across in terms)
         wrong += int(np.count_nonzero(block[band] != expected))
     return wrong
+
+
+def weigh(table: NDArray) -> Weighed:
+    """Sums up each row of a table with random weights, so that the table need not be kept for its test."""
+    weights = np.random.default_rng().integers(1, 1 << 16, size=table.shape[1])
+    step = max(1, _CACHED_ENTRIES // len(weights))
+    return weights, np.concatenate([table[top : top + step] @ weights for top in range(0, len(table), step)])
+
+
+def wrong_rows(weighed: Weighed, a: Cohort, b: Cohort) -> int:
+    """Counts the rows of a weighed table that are not those of A·Bᵀ. This is Freivalds' test."""
+    weights, sums = weighed
+    if (len(sums), len(weights)) != (a.samples, b.samples):
+        return a.samples
+    expected = sum(
+        (table @ np.bincount(across, weights, FOUNDERS).astype(np.int64))[down]
+        for table, down, across in zip(founder_tables(a.population), a.ancestry, b.ancestry, strict=True)
+    )
+    return int(np.count_nonzero(sums != expected))
 
 
 def least_of_relatives(population: Population) -> int:

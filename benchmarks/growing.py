@@ -1,16 +1,19 @@
 """A cohort on a running cluster grows by batches, and its related pairs are found after each: lines of JSON.
 
-It takes KINMUL_URL and KINMUL_TOKEN, and checks and deletes as million.py does.
+It takes KINMUL_URL and KINMUL_TOKEN. Every answer is recounted, and all is deleted at the end.
 """
 
 import argparse
 import contextlib
 import random
 import signal
+import tempfile
+from pathlib import Path
 
+import kinmul
 from benchmarks.biobank import Biobank
-from benchmarks.many_machines import say
-from benchmarks.million import Laps, Trial, _delete, judge
+from benchmarks.many_machines import Laps, discard, say
+from benchmarks.related_pairs import judge
 
 
 def main() -> int:
@@ -21,51 +24,32 @@ def main() -> int:
     add("--batch", type=float, default=0.025, help="its share of the first samples")
     add("--batches", type=int, default=2)
     add("--missing", type=float, default=0, help="the share of calls, such as 0.01")
-    add("--lookups", type=int, default=0, help="as in million.py, before the first batch")
-    add("--timeout", type=float, default=600, help="seconds for the upload, and for each job")
-    parser.set_defaults(min=None, keep=False, scheme="polynomial", tasks=True)
-    asked = parser.parse_args()
+    add("--timeout", type=float, default=600, help="seconds for each job")
+    asked, client = parser.parse_args(), kinmul.connect()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    with contextlib.ExitStack() as made:
-        trial = Trial(
-            Biobank(asked.markers, random.getrandbits(30), asked.missing), asked.samples, asked, made
-        )
-        first_cpu_s = all_pairs(trial, trial.upload())
-        trial.look_up_all()
-        for _ in range(asked.batches):
-            old = len(trial.people)
-            trial.people = range(old + max(1, round(asked.batch * asked.samples)))
-            source, laps = trial.bank.source(old, len(trial.people)), Laps()
-            trial.cohort = trial.client.append(trial.cohort, source)
-            made.callback(_delete, trial.cohort)
-            laps.end("append")
-            say(share_of_first_cpu=all_pairs(trial, laps) / first_cpu_s)
-    return not trial.right
-
-
-def all_pairs(trial: Trial, laps: Laps) -> float:
-    """Returns the CPU seconds of the job's tasks. The result stays, for the next job to adopt."""
-    job = trial.client.kinship(trial.cohort, min=trial.minimum, missing=trial.missing)
-    trial.made.callback(_delete, job)
-    laps.end("accepting")
-    pairs = job.result(trial.asked.timeout, watch=laps.watch)
-    laps.end("computing")
-    pairs.save(trial.path)
-    laps.end("saving")
-    report = job.report()
-    plan = "{p}x{q}/{workers} x{teams} {grain}".format(**report["plan"])
-    cpu_s = {name: round(seconds, 1) for name, seconds in report["cpu_s"].items()}
-    say(
-        samples=len(trial.people),
-        total=sum(laps.values()),
-        **laps,
-        plan=plan,
-        tiles=report["tiles"],
-        cpu_s=cpu_s,
-    )
-    say(**(verdict := judge(trial.bank, trial.path, trial.minimum, trial.people, trial.people)))
-    trial.right &= verdict["right"]
-    return sum(report["cpu_s"].values())
+    bank, step = Biobank(asked.markers, random.getrandbits(30), asked.missing), asked.batch * asked.samples
+    cohort, people, wrong = None, range(0), 0
+    with contextlib.ExitStack() as made:  # each result stays until the end, for the next job to build on
+        path = Path(made.enter_context(tempfile.TemporaryDirectory()), "pairs.kin0")
+        for batches in range(1 + asked.batches):
+            old, people = len(people), range(asked.samples + batches * max(1, round(step)))
+            source, laps = bank.source(old, len(people)), Laps()
+            made.callback(
+                discard, cohort := client.append(cohort, source) if cohort else client.upload(source)
+            )
+            laps.end("upload")
+            made.callback(discard, job := client.kinship(cohort, min=bank.minimum, missing=source.missing))
+            pairs = job.result(asked.timeout)
+            laps.end("job")
+            pairs.save(path)
+            laps.end("rest")
+            cpu_s, verdict = (
+                sum(job.report()["cpu_s"].values()),
+                judge(bank, path, bank.minimum, people, people),
+            )
+            say(samples=len(people), seconds=sum(laps.values()), **laps, cpu_s=cpu_s, **verdict)
+            wrong += not verdict["right"]
+    return wrong
 
 
 if __name__ == "__main__":

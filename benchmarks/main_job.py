@@ -2,6 +2,8 @@
 
 It takes KINMUL_URL and KINMUL_TOKEN, and appends each run to runs.jsonl for `benchmarks.time_table`. Every
 run has new people. A table is tested against its beds by Freivalds' test, and pairs are recounted.
+The kinds of case are `dense` for a table, `pairs` for related pairs with 1% of the calls missing, and
+`batches` for related pairs among ten batches that lack 1% to 5%.
 """
 
 import argparse
@@ -11,6 +13,7 @@ import random
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import asdict
 from datetime import datetime
 from pathlib import Path
 from typing import Any
@@ -19,11 +22,11 @@ import numpy as np
 
 import kinmul
 from benchmarks import machine_log
-from benchmarks.biobank import Biobank
+from benchmarks.biobank import BATCHES, Biobank
 from benchmarks.commands import CORES, KINMUL, PROGRAMS, Run, Shell
 from benchmarks.inputs import write_bed
 from benchmarks.many_machines import say
-from benchmarks.million import judge
+from benchmarks.related_pairs import judge
 
 COPIES = np.array([2.0, 0, 1, 0])[np.arange(256)[:, None] >> np.arange(0, 8, 2) & 3]  # for a bed's each byte
 STEP = 64  # rows of a file that are weighed at a time
@@ -75,14 +78,14 @@ class Dense:
 
 
 class Pairs:
-    """1% of the calls are missing. The client makes the rows, which takes about a core for 700 MB/s."""
+    """The client makes the rows, which takes about a core for 700 MB/s."""
 
-    def __init__(self, folder: Path, samples: int, markers: int) -> None:
-        self._bank, self._people = Biobank(markers, random.getrandbits(30), missing=0.01), range(samples)
+    def __init__(self, folder: Path, samples: int, bank: Biobank) -> None:
+        self._bank, self._people = bank, range(samples)
         self.answer = folder / "pairs.kin0"
         program = PROGRAMS / "biobank_pairs.py"
-        self.command = sys.executable, program, samples, markers, self._bank.seed, self.answer
-        self.packed_bytes = samples * markers / 4
+        self.command = sys.executable, program, samples, json.dumps(asdict(bank)), self.answer
+        self.packed_bytes = samples * bank.markers / 4
 
     def is_right(self) -> bool:
         return judge(self._bank, self.answer, self._bank.minimum, self._people, self._people)["right"]
@@ -97,9 +100,17 @@ def timed(case: Dense | Pairs, folder: Path) -> tuple[Run, list[Any]]:
     return run, [json.loads(line) for line in log.read_text().splitlines()]
 
 
-def measure(name: str, asked: argparse.Namespace) -> bool:
+def case_of(name: str, asked: argparse.Namespace) -> Dense | Pairs:
     kind, _, shape = name.partition(":")
-    case = {"dense": Dense, "pairs": Pairs}[kind](asked.folder, *map(int, shape.split("x")))
+    samples, markers = map(int, shape.split("x"))
+    if kind == "dense":
+        return Dense(asked.folder, samples, markers)
+    batch = {"pairs": 0, "batches": samples // BATCHES}[kind]
+    return Pairs(asked.folder, samples, Biobank(markers, asked.seed or random.getrandbits(30), 0.01, batch))
+
+
+def measure(name: str, asked: argparse.Namespace) -> bool:
+    case = case_of(name, asked)
     if asked.prepare:
         return True
     os.sync()
@@ -157,6 +168,7 @@ def main() -> int:
     add("--hosts", help="machines that run machine_log, with commas. The client's link is measured to them")
     add("--label", default="", help="names the runs, such as by their version or their fault")
     add("--start-at", type=float, default=0, help="a Unix time, to meet a planned fault")
+    add("--seed", type=int, help="of the people. With --keep, `benchmarks.lookups` finds them by it")
     add("--prepare", action="store_true", help="only draw the beds")
     add("--keep", action="store_true", help="leave the cohorts and the result stored")
     asked = parser.parse_args()

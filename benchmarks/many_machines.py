@@ -2,15 +2,18 @@
 
 Cohorts are stored under names and found again, so that one can upload with few workers and measure with many.
 A random block of each dense table, and all of some rows of each sparse answer, are compared with the truth.
+With --save, the clock runs until the whole of a dense table is on this disk, and all of it is tested.
 """
 
 import argparse
+import contextlib
 import itertools
 import json
 import random
 import time
 from collections import defaultdict
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -28,6 +31,22 @@ def say(**row: Any) -> None:
     print(
         json.dumps({name: round(x, 3) if isinstance(x, float) else x for name, x in row.items()}), flush=True
     )
+
+
+class Laps(dict[str, float]):
+    """The seconds that each step took."""
+
+    def __init__(self) -> None:
+        self.began = self._last = time.perf_counter()
+
+    def end(self, step: str) -> None:
+        self[step], self._last = (now := time.perf_counter()) - self._last, now
+
+
+def discard(thing: Any) -> None:
+    """Deletes a job or a cohort, if it is still there."""
+    with contextlib.suppress(kinmul.KinmulError):
+        thing.delete()
 
 
 def stored(client: Any, cohort: Cohort) -> Any:
@@ -107,8 +126,13 @@ def measure(client: Any, case: str, asked: argparse.Namespace) -> bool:
             accepted = time.perf_counter()
             job.wait(asked.timeout)
             done = time.perf_counter()
-            right &= read(job.result())
+            if is_saved := kind == "dense" and asked.save:
+                job.result().save(asked.save)
+            else:
+                right &= read(job.result())
             times = {"accepted": accepted - began, "done": done - began, "read": time.perf_counter() - began}
+            if is_saved:
+                right &= not cohorts.wrong_rows(cohorts.weigh(np.load(asked.save, "r")), a, b)
             if asked.archived:
                 job.wait(asked.timeout, archived=True)
                 times["archived"] = time.perf_counter() - began
@@ -141,6 +165,7 @@ def main() -> int:
         "--schemes", default="polynomial", help="of dense tables, in turn: polynomial,uncoded"
     )
     parser.add_argument("--pause", type=float, default=0, help="seconds before each run")
+    parser.add_argument("--save", type=Path, help="a .npy file, to which each dense table is written whole")
     parser.add_argument("--markers", type=int, default=60_000)
     parser.add_argument("--seed", type=int, default=1, help="of the cohorts")
     parser.add_argument("--timeout", type=float, default=300)

@@ -20,8 +20,7 @@ from numpy.typing import NDArray
 import kinmul
 from benchmarks import biobank
 from benchmarks.biobank import HAPLOTYPE_BITS, Biobank
-from benchmarks.many_machines import say
-from benchmarks.million import Laps, _delete
+from benchmarks.many_machines import Laps, discard, say
 from kinmul.client.pc_relate import Adjusting, request_pairs
 from kinmul.client.requests import Computing, Monitor
 from kinmul.data.cohorts.reading import Reading
@@ -61,7 +60,7 @@ class Stages(Monitor):
         self.made, self.timeout, self.laps, self.jobs = made, timeout, Laps(), list[Any]()
 
     def follow(self, job: Any) -> None:
-        self.made.callback(_delete, job)
+        self.made.callback(discard, job)
         self.jobs.append(job)
         self.laps.end(f"before_{job.info.reducer}")
         job.wait(self.timeout)
@@ -125,7 +124,7 @@ def main() -> int:
         )
         source, laps = bank.source(0, asked.samples), Laps()
         signal.alarm(round(asked.timeout))
-        made.callback(_delete, cohort := client.upload(source))
+        made.callback(discard, cohort := client.upload(source))
         signal.alarm(0)
         laps.end("upload")
         say(**laps)
@@ -138,7 +137,7 @@ def main() -> int:
                 Adjusting("pc-relate", asked.pcs),
             )
             request = request_pairs(client, cohort, None, *how, minimum=bank.minimum, all_chromosomes=False)
-            made.callback(_delete, *request.uploaded)
+            made.callback(discard, *request.uploaded)
             stages.follow(job := request.submit())
             (pairs := job.result()).save(Path(folder, "pairs.kin0"))
             stages.laps.end("saving")

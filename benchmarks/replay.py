@@ -16,7 +16,7 @@ from pathlib import Path
 from benchmarks import cohorts, options, researcher
 from benchmarks.cohorts import Cohort, Population
 from benchmarks.on_kinmul import Kinmul
-from benchmarks.researcher import Order, Read, Side
+from benchmarks.researcher import Answer, Order, Read, Side
 from benchmarks.results import OK, Outcome
 from benchmarks.service import say
 from benchmarks.workload import JobRequest, Source
@@ -24,7 +24,7 @@ from benchmarks.workload import JobRequest, Source
 _UPLOADS_AT_ONCE = 4
 _EARLY_S = 0.5  # by which a process gets its job
 
-Started = tuple[Order, Future[tuple[Outcome, Read | None]]]
+Started = tuple[Order, Future[tuple[Outcome, Answer | None]]]
 
 
 class Replay:
@@ -98,6 +98,7 @@ class Replay:
                 archived=asked.archived,
                 record=records and records / f"{request.at:07.3f}-{len(started)}.json",
                 slow=asked.slow,
+                folder=None if asked.read == "block" else asked.folder,
             )
             shape = a.cohort.samples, b.cohort.samples
             outcome = Outcome(round(request.at, 3), request.user, request.kind, request.size_class, *shape, 0)
@@ -113,7 +114,7 @@ class Replay:
             outcome, read = future.result()
             if read:
                 wrong = wrong_entries(order, read)
-                outcome.verdict = f"WRONG in {wrong} entries" if wrong else OK
+                outcome.verdict = f"WRONG in {wrong} entries or rows" if wrong else OK
             if outcome.verdict != OK:
                 say(f"job due at {outcome.at} s, {outcome.rows} x {outcome.columns}: {outcome.verdict}")
             outcomes.append(outcome)
@@ -135,8 +136,11 @@ class Replay:
         return Side(Cohort(population, samples, (zlib.crc32(name.encode()),)), name, is_new)
 
 
-def wrong_entries(order: Order, read: Read) -> int:
+def wrong_entries(order: Order, read: Answer) -> int:
+    """Counts the wrong entries of what was read, or the wrong rows of a whole dense table."""
     a, b = order.a.cohort, order.b.cohort
+    if not isinstance(read, Read):
+        return cohorts.wrong_rows(read, a, b)
     if read.block:
         return cohorts.wrong_entries(read.entries, a, b, *read.block)
     found = read.entries.tolist()

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import random
+import tempfile
 import time
 from collections.abc import Mapping
 from dataclasses import dataclass
@@ -26,7 +27,7 @@ from kinmul.data.cohorts.source import Source
 from kinmul.data.packing import pack
 from kinmul.protocol.models import Submission
 
-BLOCK = 64  # rows and columns that are read of a dense table
+BLOCK = 64  # rows and columns that are read of a dense table that is not saved whole
 
 PackedFounders = list[tuple[slice, NDArray[np.uint8]]]  # for each chromosome, its bytes of a packed row
 _founders: PackedFounders = []
@@ -52,12 +53,16 @@ class Order:
     archived: bool = False  # also wait for that, after reading
     record: Path | None = None  # gets the job's report, and its timeline if it was slow
     slow: float = 0  # times its forecast
+    folder: Path | None = None  # gets the whole answer. Without it, one block of a dense table is read
 
 
 @dataclass(frozen=True)
 class Read:
     entries: NDArray
     block: tuple[slice, slice] | None  # None for all of a sparse answer
+
+
+Answer = Read | cohorts.Weighed  # the latter stands for a whole dense table
 
 
 def pack_founders(population: Population) -> PackedFounders:
@@ -114,7 +119,7 @@ def await_cohort(client: Client, name: str, deadline: float) -> str:
             time.sleep(0.1)
 
 
-def run(order: Order, outcome: Outcome) -> tuple[Outcome, Read | None]:
+def run(order: Order, outcome: Outcome) -> tuple[Outcome, Answer | None]:
     """Is called shortly before the job is due. Every job has a new client, as a script would."""
     with kinmul.connect(order.url, order.token) as client:
         time.sleep(max(0.0, order.due - time.time()))
@@ -124,12 +129,11 @@ def run(order: Order, outcome: Outcome) -> tuple[Outcome, Read | None]:
             outcome.accepted_s, outcome.id = _since(order), job.id
             result: Any = job.result(order.timeout_s)
             outcome.done_s = _since(order)
-            read = _read(result, is_sparse=order.minimum is not None)
-            outcome.turnaround_s = _since(order)
+            answer = _save(result, order, outcome) if order.folder else _read(result, order, outcome)
             if order.archived:
                 job.wait(order.timeout_s, archived=True)
                 outcome.archived_s = _since(order)
-            return outcome, read
+            return outcome, answer
         except Exception as error:
             outcome.verdict = f"{type(error).__name__}: {error}"
             return outcome, None
@@ -166,11 +170,23 @@ def _submit(client: Client, order: Order, outcome: Outcome) -> Job:
     return client.submit_request(request)
 
 
-def _read(result: Any, *, is_sparse: bool) -> Read:
-    if is_sparse:
-        return Read(result.read(), None)
+def _save(result: Any, order: Order, outcome: Outcome) -> Answer:
+    """Stops the clock once the whole answer is on the disk. The file is deleted before this returns."""
+    is_sparse = order.minimum is not None
+    with tempfile.TemporaryDirectory(dir=order.folder) as folder:
+        result.save(path := Path(folder, "pairs.tsv" if is_sparse else "table.npy"))
+        outcome.turnaround_s = _since(order)
+        return Read(result.read(), None) if is_sparse else cohorts.weigh(np.load(path, "r"))
+
+
+def _read(result: Any, order: Order, outcome: Outcome) -> Read:
+    """Stops the clock once all of a sparse answer, or a random block of a dense one, is in memory."""
     rows, columns = (slice(at := random.randrange(max(1, n - BLOCK)), at + BLOCK) for n in result.shape)
-    return Read(result[rows, columns], (rows, columns))
+    read = (
+        Read(result[rows, columns], (rows, columns)) if order.minimum is None else Read(result.read(), None)
+    )
+    outcome.turnaround_s = _since(order)
+    return read
 
 
 def _record(job: Job, order: Order, outcome: Outcome) -> None:

@@ -1,16 +1,20 @@
-"""Plays the same uneven traffic in several phases, and prints the seconds until each answer was read.
+"""Plays the same uneven traffic in several phases, and prints the seconds that its users waited.
 
-A phase is a label, such as healthy or impaired, and may name a system, as in impaired:uncoded. One labelled
-burst has tenfold traffic for a while. On a local cluster, one labelled impaired gets its faults from here.
+A job's clock runs from the first byte of any upload until its whole answer is on this disk. A phase is a
+label, such as healthy or impaired, and may name a system, as in impaired:uncoded. Some labels have a meaning:
+`burst` has tenfold traffic for a while, and in `cold` every job uploads both of its cohorts. On a local
+cluster, `impaired` strikes 5% of the workers' machines, and `lost` kills one of them in the phase's middle.
 """
 
 import argparse
 import contextlib
+import itertools
 import os
 import sys
+import tempfile
 import time
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from benchmarks import compare, nodes, options, results, spells, workload
@@ -18,7 +22,7 @@ from benchmarks.on_kinmul import Kinmul, open_kinmul
 from benchmarks.replay import Replay
 from benchmarks.service import say
 
-_RECORDED = ("seed", "jobs", "seconds", "per_class", "users", "burst", "scale", "markers", "values")
+_RECORDED = ("seed", "jobs", "seconds", "per_class", "users", "burst", "scale", "markers", "values", "read")
 
 
 @dataclass(frozen=True)
@@ -51,6 +55,8 @@ def arguments(argv: Sequence[str] | None) -> argparse.Namespace:
     add("--per-class", type=int, default=0, help="add jobs until every size class has this many")
     add("--scale", type=float, default=0.03, help="multiplies every cohort's samples")
     add("--burst", type=options.span, default=(5, 15), metavar="FROM:TO", help="seconds of a burst phase")
+    add("--read", choices=("whole", "block"), default="whole", help="of a table. Up to 0.2.0 it was a block")
+    add("--folder", type=Path, default=Path(tempfile.gettempdir()), help="holds each answer until its test")
     add("--most-dense", type=float, default=4e9, help="unscaled entries; larger jobs get sparse answers")
     add("--timeout", type=float, default=120, help="after which a job counts as lost")
     add("--clients", type=int, default=32, help="processes, each of which has one job at a time")
@@ -76,8 +82,19 @@ def phases_of(asked: argparse.Namespace) -> list[Phase]:
         burst = asked.burst if label == "burst" else None
         shape = workload.Traffic(asked.seed, asked.jobs, asked.seconds, asked.per_class, burst, asked.users)
         start_s, system = number * (asked.seconds + asked.gap), options.system(system or "kinmul")
-        phases.append(Phase(number, label, system, start_s, workload.requests(shape)))
+        requests = workload.requests(shape)
+        phases.append(Phase(number, label, system, start_s, cold(requests) if label == "cold" else requests))
     return phases
+
+
+def cold(requests: Sequence[workload.JobRequest]) -> list[workload.JobRequest]:
+    """Returns the same jobs, each with two cohorts of its own."""
+
+    def new(source: workload.Source) -> workload.Source:
+        return replace(source, number=next(numbers), stocked=False)
+
+    numbers = itertools.count()
+    return [replace(each, a=new(each.a), b=new(each.b)) for each in requests]
 
 
 def describe(phase: Phase, asked: argparse.Namespace) -> str:
@@ -104,12 +121,14 @@ def describe(phase: Phase, asked: argparse.Namespace) -> str:
 
 
 def local_faults(phases: Sequence[Phase], workers: int, start: float, asked: argparse.Namespace) -> list:
-    starts = [start + phase.start_s for phase in phases if phase.label == "impaired" and workers]
-    return [
-        spell
-        for at in starts
-        for spell in spells.changing(workers, spells.SHARE, asked.seed, at, at + asked.seconds + asked.gap)
-    ]
+    faults = []
+    for phase in phases if workers else ():
+        begins, ends = start + phase.start_s, start + phase.start_s + asked.seconds + asked.gap
+        if phase.label == "impaired":
+            faults += spells.changing(workers, spells.SHARE, asked.seed, begins, ends)
+        if phase.label == "lost":
+            faults.append(spells.Spell(0, "rebooting", begins + asked.seconds / 2, ends))
+    return faults
 
 
 def measure(

@@ -7,10 +7,10 @@ import time
 import kinmul
 from benchmarks.biobank import Biobank
 
-samples, markers, seed = map(int, sys.argv[1:4])
-bank, client = Biobank(markers, seed, missing=0.01), kinmul.connect()
+samples, fields, out = int(sys.argv[1]), json.loads(sys.argv[2]), sys.argv[3]
+bank, client = Biobank(**fields), kinmul.connect()
 source = bank.source(0, samples)
 began = time.time()
-job = client.kinship(client.upload(source), min=bank.minimum, missing="pairwise")
-job.result().save(sys.argv[4])
+job = client.kinship(client.upload(source, bank.name(samples)), min=bank.minimum, missing="pairwise")
+job.result().save(out)
 print(json.dumps({"began": began, **job.report()}))

@@ -4,8 +4,9 @@ import numpy as np
 import pytest
 
 from benchmarks.biobank import Biobank, ids_of, planted
-from benchmarks.million import judge
+from benchmarks.related_pairs import judge
 from kinmul.client.verify import recount
+from kinmul.data.packing import unpack
 
 BANK, PEOPLE = Biobank(30_001, seed=2, missing=0.01), range(300)
 
@@ -22,6 +23,14 @@ def test_only_the_planted_pairs_are_related(counts):
     by_degree = counts.kinship()[*pairs.T].reshape(-1, 5).mean(axis=0)
     assert by_degree == pytest.approx([0.5, 0.25, 0.25, 0.125, 0.0625], abs=0.025)
     assert counts.markers.diagonal().mean() == pytest.approx(0.99 * BANK.markers, rel=0.001)
+
+
+def test_each_batch_lacks_its_own_markers():
+    calls = unpack(Biobank(30_001, missing=0.01, batch=4).packed(range(40)), 30_001)
+    missing = (calls == 3).reshape(10, 4, -1)
+    assert missing.mean(axis=(1, 2)) == pytest.approx([0.01, 0.02, 0.03, 0.04, 0.05] * 2, abs=0.004)
+    lacked = missing.all(axis=1)
+    assert lacked[4].mean() > 0.035 and (lacked[4] & lacked[9]).mean() < 0.004
 
 
 @pytest.mark.parametrize("fault", [None, "missed", "false", "miscounted"])

@@ -3,7 +3,15 @@ import pickle
 import numpy as np
 import pytest
 
-from benchmarks.cohorts import Cohort, Population, least_of_relatives, relatives, wrong_entries
+from benchmarks.cohorts import (
+    Cohort,
+    Population,
+    least_of_relatives,
+    relatives,
+    weigh,
+    wrong_entries,
+    wrong_rows,
+)
 
 ALL = slice(None)
 
@@ -17,7 +25,7 @@ def pair(values="rare"):
 @pytest.mark.parametrize("values", ["rare", "common"])
 def test_the_plain_integer_product_passes_whole_and_in_blocks(values):
     a, b, table = pair(values)
-    assert wrong_entries(table, a, b, ALL, ALL) == 0
+    assert wrong_entries(table, a, b, ALL, ALL) == wrong_rows(weigh(table), a, b) == 0
     assert wrong_entries(table[13:500, 7:90], a, b, slice(13, 500), slice(7, 90)) == 0
 
 
@@ -27,12 +35,14 @@ def test_one_wrong_entry_is_caught(place, error):
     a, b, table = pair()
     table[place] += error
     assert wrong_entries(table.astype(np.int32), a, b, ALL, ALL) == 1
+    assert wrong_rows(weigh(table.astype(np.int32)), a, b) == 1
 
 
 def test_a_short_or_misplaced_block_is_caught():
     a, b, table = pair()
     assert wrong_entries(table[:-1], a, b, ALL, ALL) > 0
     assert wrong_entries(table[:100], a, b, slice(1, 101), ALL) > 0
+    assert wrong_rows(weigh(table[:-1]), a, b) > 0
 
 
 def test_any_slice_of_a_cohort_is_the_same_in_any_process():

@@ -64,7 +64,8 @@ def test_contenders_take_turns_with_their_own_codes(attach, tmp_path):
 
 
 def test_uploads_and_archives_are_timed(attach, tmp_path):
-    assert traffic.main(["healthy:uncoded", *TRAFFIC, *attach, "--archived", "--out", str(tmp_path)]) == 0
+    out = "--read", "block", "--out", str(tmp_path)
+    assert traffic.main(["healthy:uncoded", *TRAFFIC, *attach, "--archived", *out]) == 0
     jobs = results.load(tmp_path / "0-healthy-uncoded-0.json").jobs
     for job in jobs:
         assert job.upload_s < job.accepted_s <= job.done_s <= job.turnaround_s <= job.archived_s
@@ -72,6 +73,12 @@ def test_uploads_and_archives_are_timed(attach, tmp_path):
     requests = workload.requests(workload.Traffic(1, 12, 4, 2))
     new = {source for request in requests for source in request.pair if not source.stocked}
     assert sum(job.upload_bytes for job in jobs) == sum(round(each.samples * 0.003) * 150 for each in new)
+
+
+def test_each_job_of_a_cold_phase_uploads_both_of_its_cohorts(attach, tmp_path):
+    assert traffic.main(["cold", *TRAFFIC, *attach, "--out", str(tmp_path)]) == 0
+    jobs = results.load(tmp_path / "0-cold-kinmul-0.json").jobs
+    assert jobs and all(job.upload_bytes == (job.rows + job.columns) * 150 for job in jobs)
 
 
 def test_a_table_of_other_cohorts_is_found_wrong(service):

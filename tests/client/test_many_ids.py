@@ -11,7 +11,7 @@ import pytest
 
 import kinmul
 from benchmarks.biobank import Biobank, planted
-from benchmarks.million import judge
+from benchmarks.related_pairs import judge
 from kinmul.client.transport.service import ServiceConnection
 from kinmul.data import id_blocks
 from kinmul.data.id_blocks import BlockedIds, IdList
