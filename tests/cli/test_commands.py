@@ -120,10 +120,10 @@ def test_users_share_cohorts_and_lose_their_tokens(kinmul):
     ada, bob = (kinmul("user", "add", name).stdout.strip() for name in ("ada", "bob"))
     cohort = kinmul("upload", "york.bed", "--name", "adas", KINMUL_TOKEN=ada).stdout.strip()
     assert json.loads(kinmul("cohorts", "--json", KINMUL_TOKEN=bob).stdout) == []
-    kinmul("cohorts", "share", "adas", KINMUL_TOKEN=ada)
+    kinmul("share", "adas", "--everyone", KINMUL_TOKEN=ada)
     assert cohort in kinmul("cohorts", "list", KINMUL_TOKEN=bob).stdout
     kinmul("cohorts", "delete", cohort, KINMUL_TOKEN=bob, status=1)
-    kinmul("cohorts", "unshare", "adas", KINMUL_TOKEN=ada)
+    kinmul("unshare", "adas", KINMUL_TOKEN=ada)
     kinmul("submit", cohort, KINMUL_TOKEN=bob, status=1)
     kinmul("cohorts", "delete", "adas", KINMUL_TOKEN=ada)
     kinmul("user", "revoke", "bob")

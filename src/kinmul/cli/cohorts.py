@@ -1,11 +1,11 @@
-"""Commands that upload, list, grow, share and delete cohorts."""
+"""Commands that upload, list, grow and delete cohorts."""
 
 import warnings
 from typing import Annotated
 
 import typer
 
-from kinmul.cli import access, options
+from kinmul.cli import options
 from kinmul.cli.arguments import a_and_b
 from kinmul.cli.display import Terminal, bar, print_json, print_rows, remark
 from kinmul.cli.jobs import print_deleted
@@ -21,7 +21,7 @@ from kinmul.errors import Refused
 
 Which = Annotated[str, typer.Argument(metavar="COHORT", help="A cohort's name or ID.")]
 
-cohorts = typer.Typer(help="List, append to, filter, merge, share and delete cohorts.")
+cohorts = typer.Typer(help="List, append to, filter, merge and delete cohorts.")
 
 
 @options.reading_without("align")
@@ -120,7 +120,7 @@ def filter_cohort(
 
 
 @cohorts.command()
-@options.all_reading
+@options.reading_without(unlisted="missing")  # missing calls are always accepted
 def merge(
     files: Annotated[
         list[str],
@@ -144,18 +144,6 @@ def merge(
         print_json(info)
     else:
         print(info.id)
-
-
-@cohorts.command()
-def share(which: Which, json: options.Json = False) -> None:
-    """Let every user of the service use a cohort. `kinmul share` names users and groups instead."""
-    access.share(which, everyone=True, json=json)
-
-
-@cohorts.command()
-def unshare(which: Which, json: options.Json = False) -> None:
-    """Make a cohort private again."""
-    access.unshare(which, json=json)
 
 
 @cohorts.command()

@@ -121,7 +121,7 @@ def following(
                 note += _time_left(info.seconds_left)
                 if info.waiting_for:
                     note += f", waiting for {info.waiting_for}"
-                elif info.slow_because:
+                elif info.slow_because and info.state == "running":
                     note += f"; slow because {info.slow_because}"
                 line.update(done, info.stripes, note)
 

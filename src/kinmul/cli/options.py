@@ -69,8 +69,12 @@ READING = Reading()
 Command = Callable[..., None]
 
 
-def reading_without(*left_out: str) -> Callable[[Command], Command]:
-    """Gives a command the options of `Reading`, except these, in place of its parameter `reading`."""
+def reading_without(*left_out: str, unlisted: str = "") -> Callable[[Command], Command]:
+    """Gives a command the options of `Reading`, except these, in place of its parameter `reading`.
+
+    The option `unlisted` has no effect on the command, so its help leaves that option out. It is still
+    accepted, so that a script can give the same options to every command.
+    """
     names = [name for name in OPTIONS if name not in left_out]
 
     def decorate(command: Command) -> Command:
@@ -81,7 +85,10 @@ def reading_without(*left_out: str) -> Callable[[Command], Command]:
 
         parameters: list[inspect.Parameter] = []
         for each in inspect.signature(command).parameters.values():
-            parameters += map(_parameter, names) if each.name == "reading" else [each]
+            if each.name == "reading":
+                parameters += [_parameter(name, hidden=name == unlisted) for name in names]
+            else:
+                parameters.append(each)
         vars(run)["__signature__"] = inspect.Signature(parameters)
         run.__annotations__ = {each.name: each.annotation for each in parameters}
         return run
@@ -97,11 +104,12 @@ def keywords(reading: Reading) -> dict[str, Any]:
     return {name: value for name in OPTIONS if (value := getattr(reading, name)) != OPTIONS[name].default}
 
 
-def _parameter(name: str) -> inspect.Parameter:
+def _parameter(name: str, *, hidden: bool) -> inspect.Parameter:
     declared, as_text = OPTIONS[name], dict.fromkeys(LISTS, Path | None) | dict.fromkeys(CHOICES, str | None)
     option = Option(
         f"--{name.replace('_', '-')}",
         help=declared.metadata["description"],
+        hidden=hidden,
         callback=_only_once if name in as_text else None,
         rich_help_panel=_ALLOWING if name.startswith("allow_") else _READING,
     )

@@ -22,7 +22,7 @@ _OUT = typer.Option(
 _ALL = typer.Option("--all-chromosomes", help="Take every chromosome for an autosome.")
 
 
-@options.reading_without("align")
+@options.reading_without("align", unlisted="missing")
 def qc(
     files: Annotated[list[str], _FILES],
     out: Annotated[Path, _OUT],
