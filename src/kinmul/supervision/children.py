@@ -94,7 +94,6 @@ class Children:
         argv: Sequence[str | Path],
         *,
         env: Mapping[str, str] | None = None,
-        cwd: Path | None = None,
         stop_signal: signal.Signals = signal.SIGTERM,
         grace_s: float = 10,
         death_signal: signal.Signals | None = signal.SIGKILL,
@@ -110,7 +109,6 @@ class Children:
             process = subprocess.Popen(
                 argv,
                 env={**os.environ, **(env or {})},
-                cwd=cwd,
                 stdin=subprocess.DEVNULL,
                 stdout=output,
                 stderr=output,
@@ -144,10 +142,10 @@ class Children:
         _kill(_descendants(os.getpid()))
         self._reap()
 
-    def pause(self, seconds: float, *, readable: Sequence[int] = ()) -> None:
-        """Sleeps, but returns early when a child ends or one of `readable` is. Raises `Stopping`."""
+    def pause(self, seconds: float) -> None:
+        """Sleeps, but returns early when a child ends. Raises `Stopping`."""
         if not self.stopping:
-            select.select([self._signalled, *readable], [], [], seconds)
+            select.select([self._signalled], [], [], seconds)
             with contextlib.suppress(BlockingIOError):
                 os.read(self._signalled, 4096)
         self._reap()
