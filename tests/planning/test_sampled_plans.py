@@ -39,7 +39,7 @@ async def decide(a, b, reducer=THIRD, *, workers=6, protocol=20, share=0.27, sur
         Stub(SimpleNamespace(sessions=sessions), None),
     )
     chosen, _ = await sampler.improve("auto", request, await plan(request), plan, census)
-    assert chosen.protocol == (20 if chosen.sampling else 0)
+    assert chosen.protocol == (20 if chosen.sampling else 19)
     return bool(pilots), bool(chosen.sampling)
 
 

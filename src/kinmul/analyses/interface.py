@@ -28,6 +28,7 @@ Kind = Literal[
 
 # How much a sparse answer will hold is not known in advance. This is room for about a hundred relatives each.
 SPARSE_BYTES_PER_SAMPLE = 1000
+OLDEST_PROTOCOL = 19  # of the nodes that this version works with. See `PROTOCOL` in `protocol/tasks.py`
 
 
 @dataclass(frozen=True)
@@ -88,6 +89,11 @@ class Reducer(msgspec.Struct, frozen=True, tag_field="kind"):
     def as_planned(self, *, has_missing: bool) -> Self:
         """The reducer as a new plan holds it. A stored answer whose reducer this changes is not reused."""
         return self
+
+    @property
+    def protocol(self) -> int:
+        """The least protocol that a node must speak to give the same bits."""
+        return OLDEST_PROTOCOL
 
     @property
     def kind(self) -> Kind:

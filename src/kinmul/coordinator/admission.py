@@ -12,6 +12,7 @@ from functools import cached_property
 import msgspec
 
 from kinmul.analyses.grm import GrmReducer
+from kinmul.analyses.interface import OLDEST_PROTOCOL
 from kinmul.analyses.kinds import BY_KIND, WITH_NUMBERS, AnyReducer
 from kinmul.analyses.marker_lists import NO_LISTS, Lists
 from kinmul.analyses.pc_relate import PcRelate
@@ -227,7 +228,7 @@ async def _admit(service: Service, resolved: ResolvedSubmission) -> JobRecord:
     (plan, cost), adopted_bytes = await _plan_what_is_new(service, resolved, request, pool)
     if isinstance(plan.reducer, PcRelate):
         plan = msgspec.structs.replace(plan, model=resolved.b.facts)
-    if plan.protocol:
+    if plan.protocol > OLDEST_PROTOCOL:
         await _require_upgraded(service, pool, plan.protocol)
     await asyncio.gather(*(_store_counts(service, *each) for each in counts.items()))
     rate = pool.rate

@@ -26,7 +26,6 @@ from kinmul.protocol.members import Member
 WITNESSES = 6  # at most
 CALLS_A_ROUND = 32  # to workers that have joined, so that a large pool does not hold a coordinator up
 ABSENT_S = 10.0  # after which one is dismissed even if no other worker can take its place
-_FROM_PROTOCOL = 19
 
 
 class Workers(Protocol):
@@ -81,7 +80,7 @@ class PoolWitness:
 
     async def review(self, at: Position) -> bool:
         """Replaces those that do not answer. True if a mark is needed before the present ones count."""
-        answering = self._answering()
+        answering = self._workers.answering_workers()
         absent = (name for name in at.witnesses if name not in answering)
         self._absent_since = {name: self._absent_since.get(name, now()) for name in absent}
         awaited = [name for name, since in self._absent_since.items() if now() - since < ABSENT_S]
@@ -118,7 +117,7 @@ class PoolWitness:
 
         So one on an empty disk gets its vote back, and one that was away can still show the ledger to be old.
         """
-        answering, called = self._answering(), {*self.calls.values()}
+        answering, called = self._workers.answering_workers(), {*self.calls.values()}
         self._told &= {(at.run, each.actor) for each in answering.values()}
         new = [name for name, each in answering.items() if (at.run, each.actor) not in self._told]
         self._attempts = Counter({name: self._attempts[name] for name in new})
@@ -143,10 +142,6 @@ class PoolWitness:
             each.name: each.name if _machine(each.host) == self._ledgers_machine else each.machine
             for each in workers
         }
-
-    def _answering(self) -> dict[str, Member]:
-        answering = self._workers.answering_workers()
-        return {name: each for name, each in answering.items() if each.protocol >= _FROM_PROTOCOL}
 
     async def _find(self, names: Collection[str]) -> list[Member]:
         known = {each.name: each for each in await self._ledger.workers(names)} if names else {}

@@ -22,8 +22,6 @@ from kinmul.analyses.chips import Rescaled
 from kinmul.analyses.grm import GrmReducer
 from kinmul.analyses.kinds import AnyReducer
 from kinmul.analyses.sampling import Sampling
-from kinmul.analyses.steps.interface import Analysis
-from kinmul.analyses.steps.pca import Pca
 from kinmul.analyses.table import TableReducer
 from kinmul.analyses.terms import Rounding
 from kinmul.arithmetic.coding.code import Basis, Code
@@ -191,20 +189,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, dict=True):
 
     @property
     def protocol(self) -> int:
-        """The least that a node must speak to take part."""
-        has_grown = self.a.earlier or self.b.earlier or self.earlier or any(self.reducer.newcomers)
-        if self.is_sampled:
-            return 20
-        if isinstance(self.reducer, GrmReducer | Pca) and self.reducer.haploid:
-            return 20
-        matrix = self.reducer if isinstance(self.reducer, GrmReducer) else None
-        if matrix and (matrix.reviews_missing or matrix.between or matrix.at_mean or matrix.lists):
-            return 20
-        if isinstance(self.reducer, Analysis):
-            return self.reducer.protocol
-        if self.a.view or self.b.view or self.splits_markers:
-            return 18
-        return 18 if has_grown or self.model else 0
+        """The least protocol that a node must speak to take part."""
+        return 20 if self.is_sampled else self.reducer.protocol
 
     @property
     def systematic(self) -> bool:

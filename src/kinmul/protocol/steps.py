@@ -14,7 +14,6 @@ from kinmul.planning.plan import CohortFacts, Plan
 from kinmul.protocol.tasks import Address, Message
 from kinmul.protocol.tiles import VerifiedTile
 
-LEAST_PROTOCOL = 18  # earlier nodes have other messages, and would not heed an analysis's version
 ORPHAN_S = 30.0  # for which a leader goes on without an owner, so that the next one finds the work done
 
 

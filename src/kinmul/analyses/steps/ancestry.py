@@ -68,10 +68,6 @@ class Regression(Analysis, frozen=True, tag="regression"):
         return replace(self, predicts_missing=True) if has_missing else replace(self, groups=UNSET)
 
     @property
-    def protocol(self) -> int:
-        return 19 if self.predicts_missing else super().protocol
-
-    @property
     def answer_columns(self) -> int:
         return 1 + self.components + bool(self.groups)
 
@@ -179,9 +175,7 @@ class Ancestry(Regression, frozen=True, tag="ancestry"):
 
     @property
     def protocol(self) -> int:
-        if self._version == VERSION:
-            return 20
-        return 19 if self.version else super().protocol
+        return 20 if self._version == VERSION else super().protocol
 
     @property
     def _version(self) -> int:

@@ -106,11 +106,6 @@ class Analysis(Reducer, frozen=True):
     summary_rows: ClassVar[int] = 0
     answers_by_marker: ClassVar[bool] = False
 
-    @property
-    def protocol(self) -> int:
-        """The least that a node must speak to give the same bits."""
-        return 18
-
     def describe_steps(self, error_bound_log2: int) -> str:
         """For a methods section."""
         return (

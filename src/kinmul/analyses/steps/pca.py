@@ -88,10 +88,6 @@ class Projection(Analysis, frozen=True, tag="projection"):
         return replace(self, version=WITH_MISSING_CALLS) if has_missing else self
 
     @property
-    def protocol(self) -> int:
-        return 19 if self.version else super().protocol
-
-    @property
     def answer_columns(self) -> int:
         return 1 + self.components
 
@@ -171,9 +167,7 @@ class Pca(Analysis, frozen=True, tag="pca"):
 
     @property
     def protocol(self) -> int:
-        if self.version >= SHARING_MARKERS:
-            return 20
-        return 19 if self.version >= WITH_MISSING_CALLS else super().protocol
+        return 20 if self.haploid or self.version >= SHARING_MARKERS else super().protocol
 
     def trains(self, samples: int) -> NDArray[np.bool_]:
         if self.training is None:

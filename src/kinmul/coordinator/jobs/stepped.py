@@ -21,7 +21,7 @@ from kinmul.planning import kept_matrix
 from kinmul.planning.pool import WorkerView
 from kinmul.planning.steps import LEADERS
 from kinmul.pool.sessions import Pool, WorkerSession
-from kinmul.protocol.steps import LEAST_PROTOCOL, Crew, Dismiss, Lead, Led, Span
+from kinmul.protocol.steps import Crew, Dismiss, Lead, Led, Span
 from kinmul.protocol.tasks import Address
 from kinmul.scheduling.steps import RESERVE, Leaders, choose_roles, choose_twins, crew_order
 
@@ -126,8 +126,8 @@ class SteppedJob:
         usual = [each.name for each in pool.homes.of(plan.a.digest, wanted)]
         # All the others follow, since the plan may rest on the memory of a few.
         views = pool.views(dict.fromkeys([*usual, *(each.name for each in pool.homes.pool)]), self.claim.rank)
-        protocol = max(LEAST_PROTOCOL, plan.protocol)
-        return crew_order([each for each in views if pool.sessions[each.name].member.protocol >= protocol])
+        able = [each for each in views if pool.sessions[each.name].member.protocol >= plan.protocol]
+        return crew_order(able)
 
     def _review_crew(self, workers: list[WorkerView]) -> None:
         """Forms the crew once these workers suffice, and anew if many have come or most of it has gone."""
