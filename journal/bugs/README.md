@@ -8,12 +8,12 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | | bug | found by |
 | --- | --- | --- |
 | N1424 | [One stalled worker can make a job of a fraction of a second take half as long again](N1424-a-stall-costs-a-short-job-over-a-quarter.md) | a reviewing model |
-| R2540 | [A miscomputing worker was once not quarantined](R2540-a-miscomputing-worker-was-not-quarantined-once.md) | the suite |
 
 ## Settled
 
 | | bug | found by |
 | --- | --- | --- |
+| R2540 | [A miscomputing worker was once not quarantined](R2540-a-miscomputing-worker-was-not-quarantined-once.md) | the suite |
 | R2600 | [First reads hold their user's turns while the witnesses are away](R2600-first-reads-hold-their-users-turns-while-witnesses-are-away.md) | the suite |
 | N2481 | [`verify` ignores `--missing mean`, and `--min` between two cohorts](N2481-verify-ignores-two-given-options.md) | a testing model |
 | N2480 | [A merge forgets what its parts' absent sites mean](N2480-a-merge-forgets-what-absent-sites-mean.md) | a testing model |

@@ -61,18 +61,11 @@ def test_a_job_takes_back_a_worker_that_it_quarantined_once_that_is_released(ser
     cluster, client, a, b = service
     culprit = cluster.workers[-1]
     [name] = culprit.workers
-    restart(cluster, culprit, {"KINMUL_DRILL": "miscompute"})
+    restart(cluster, culprit, {"KINMUL_DRILL": "miscompute", "KINMUL_HOLD": ""})
     cluster.wait_for_state("live")
-    for _ in range(5):  # R2540: a colleague may make the culprit's only tile, and leave nothing to blame
+    with cluster.holding():  # only the others, who might else overtake its tile before that is checked
         job = client.submit(a, b, p=1, q=3, workers=3, reuse=False)
-        wait_until(
-            lambda job=job: job.state == "done" or cluster.states()[name] == "quarantined", "an outcome"
-        )
-        if job.state != "done":
-            break
-        assert (job.result()[:] == matrices.product(A, B)).all()
-        print("done without blame:", [(each.worker, each.kind, each.outcome) for each in job.timeline()])
-    cluster.wait_for_state("quarantined", culprit)
+        cluster.wait_for_state("quarantined", culprit)
     await_lack_of_checker(job)
     restart(cluster, culprit)
     client.release_worker(name)
