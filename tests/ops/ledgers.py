@@ -14,6 +14,7 @@ import psutil
 import psycopg
 from psycopg.conninfo import make_conninfo
 
+from kinmul.bundled.postgres import silence
 from kinmul.bundled.postgres.etcd import Etcd
 from kinmul.config import Config, Node
 from kinmul.errors import Unavailable
@@ -152,6 +153,28 @@ class Ledgers:
         self.signal(signal.SIGSTOP, node)
         shutil.copytree(self.folder(node), self.root / f"old-{node.name}")
         self.signal(signal.SIGCONT, node)
+
+    def snapshot_the_primary(self) -> Node:
+        """Returns the node that was copied, once its lease has outlived the pause or an election is over.
+
+        A pause of under two seconds can have it deposed, even just after it has confirmed another commit.
+        """
+        primary, *_ = self.roles()
+        (timeline,) = until("a primary", lambda: self.ask(TIMELINE))
+
+        def last_beat() -> str:
+            return self.etcd().read(silence._BEATS).get(primary.name, "")
+
+        def is_decided() -> bool:
+            if (beat := last_beat()).startswith(f"{lease} "):
+                beats.add(beat)
+            return len(beats) > 3 or self.ask(TIMELINE)[0] > timeline  # three may stem from before the pause
+
+        lease, beats = until("a sign of life", last_beat).split()[0], set()
+        self.snapshot(primary)
+        until("the primary to stay or be replaced", is_decided)
+        self.await_whole()
+        return primary
 
     def empty(self, *nodes: Node) -> None:
         for node in nodes:

@@ -34,8 +34,10 @@ def bring_back_all_but(stores, dead):
 async def test_four_go_on_without_the_fifth_whichever_it_is_and_however_they_went_down(stores):
     """The dead node has no monitor at first, and one of the four is on an old disk. Then it has one."""
     objects = await confirmed(stores, "first")
+    stores.ceph("store-0", "osd", "set", "nodown")  # or a slow copy would count as a time away
     copy_disk(stores, "store-1")
     objects |= await confirmed(stores, "after the copy")
+    stores.ceph("store-0", "osd", "unset", "nodown")
     cut_the_power(stores)
     put_old_disk_back(stores, "store-1")
     bring_back_all_but(stores, "store-4")

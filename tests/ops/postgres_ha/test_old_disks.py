@@ -42,9 +42,7 @@ def test_an_old_standby_and_a_lagging_one_wait_for_the_primary(ledgers: Ledgers)
 
 
 def test_after_a_power_cut_the_one_disk_with_every_commit_wins(ledgers: Ledgers) -> None:
-    primary, *_ = ledgers.roles()
-    ledgers.snapshot(primary)
-    ledgers.write()  # a slow snapshot pauses the primary for long enough to have it replaced
+    primary = ledgers.snapshot_the_primary()
     *_, lagging = (node for node in ledgers.roles()[1:] if node != primary)
     ledgers.cut_off(lagging)
     ledgers.write()
