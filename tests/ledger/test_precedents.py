@@ -1,7 +1,11 @@
 """What the ledger tells of a researcher's earlier jobs, from which the next one's rank is made."""
 
+from unittest.mock import AsyncMock, Mock
+
 import pytest
 
+from kinmul.analyses.kinds import WITH_NUMBERS
+from kinmul.coordinator import admission
 from kinmul.ledger import Ledger
 from kinmul.ledger.records.jobs import LATEST_SERVED
 from kinmul.ledger.records.ownership import JobProgress
@@ -47,18 +51,34 @@ async def test_the_work_that_has_passed_is_given_in_full(desk: Desk, ledger: Led
             assert (await ledger.jobs.precedents("ann", None, [])).served_work == 2560 * count
 
 
-async def test_a_tiny_job_passes_a_medium_one_however_many_its_researcher_has_had(desk: Desk, ledger: Ledger):
+async def rank_at_admission(ledger: Ledger, monkeypatch, now: float, work: float, rate: float) -> float:
+    """What a coordinator gives Ann's next job. Nothing is planned, and the job is not recorded."""
+    planned = (Mock(protocol=0, has_marker_lists=False), Mock(effort=work)), 0
+    monkeypatch.setattr(admission, "time", Mock(time=lambda: now))
+    monkeypatch.setattr(admission, "_request", AsyncMock(return_value=(None, {})))
+    monkeypatch.setattr(admission, "_plan_what_is_new", AsyncMock(return_value=planned))
+    monkeypatch.setattr(admission, "room_for", lambda _: 0)
+    service = Mock(ledger=Mock(jobs=AsyncMock(precedents=ledger.jobs.precedents)))
+    service.config.policy.queued_jobs_per_user, service.runner.census().rate = 1, rate
+    asked = Mock(key=None, reuse=False, reducer=next(iter(WITH_NUMBERS)))
+    await admission._admit(service, Mock(user="ann", asked=asked, reusable=lambda _: None))
+    return service.ledger.jobs.accept.await_args.args[1].rank
+
+
+async def test_a_tiny_job_passes_a_medium_one_however_many_its_researcher_has_had(
+    desk: Desk, ledger: Ledger, monkeypatch: pytest.MonkeyPatch
+):
     """N1132. Another's batch has carried the clock far ahead, and the rank of Ann's first job with it."""
     now, rate, medium = 1e6, 1e9, 1e9
-    await run(desk, "admin", now + 1e5)
+    long = JobProgress(work=1e5 * rate / fairness.RESEARCHERS)  # so it has started just now
+    await ledger.ownership.commit(await run(desk, "admin", now + 1e5), 1, [], long, finished=False)
     await ledger.ownership.commit(await run(desk, "ann", now + 4000), 1, TILES, JobProgress(), finished=True)
     for _ in range(3):  # the ledger keeps only sums of so many, so one job stands for 20,000
         await ledger.ownership.commit(
             await run(desk, "ann", now + 4000), 1, TILES, JobProgress(work=2560 * 20_000), finished=True
         )
-    before = await ledger.jobs.precedents("ann", None, [])
-    assert before.served_work == 2560 * 60_001
-    tiny = fairness.rank(now, 2560, [], rate, None, before.served, before.served_work)
+    assert (await ledger.jobs.precedents("ann", None, [])).served_work == 2560 * 60_001
+    tiny = await rank_at_admission(ledger, monkeypatch, now, 2560, rate)
     assert tiny - now == pytest.approx(2560 * 60_002 * fairness.RESEARCHERS / rate)
     assert tiny < fairness.rank(now, medium, [], rate)
 

@@ -221,6 +221,14 @@ def test_nothing_is_lost_although_the_nodes_without_a_monitor_hear_of_no_new_map
     monkeypatch.setitem(globals(), "who_hears", lambda store: {n for n in store.up if n < MONITORS})
     assert next(losses(4), None) is None
 
+    def one_stamp_is_enough(nodes, reports):
+        has_one = any(each.has_last_mark for each in reports.values())
+        return rule(nodes, {n: replace(each, has_last_mark=has_one) for n, each in reports.items()})
+
+    rule = pairs.are_current
+    monkeypatch.setattr(pairs, "are_current", one_stamp_is_enough)
+    assert next(losses(4), None), "the model would miss a loss"
+
 
 def test_two_monitors_do_not_go_on_beside_an_osd_that_has_a_later_map():
     """They would give another map the same number."""

@@ -48,6 +48,12 @@ def kilobytes(process, field):
     return next(int(line.split()[1]) for line in lines if line.startswith(field))
 
 
+def cached_bytes(worker):
+    """A file that several workers of a machine hold by hard links counts with this one's share."""
+    files = of_those_left(Path.stat, worker.cache.iterdir())
+    return sum(each.st_size // max(1, each.st_nlink) for each in files)
+
+
 def take_peak(actors):
     """The most kilobytes that any held since the last call, so that an overrun fails only one test."""
     peak = max(kilobytes(actor, "VmHWM") for actor in actors)
@@ -72,9 +78,8 @@ def test_a_worker_keeps_to_its_memory_on_work_several_times_larger(
         assert (job.result(timeout=200)[:1009] == matrices.product(a.few, b)).all()
         job.delete()
     assert take_peak(actors) - idle < MEMORY // 1024
-    # The workers of a machine share files by hard links, and with them the room for those files.
-    files = of_those_left(Path.stat, (path for worker in cluster.workers for path in worker.cache.iterdir()))
-    assert sum({each.st_ino: each.st_size for each in files}.values()) <= len(cluster.workers) * 100 * MIB
+    # A worker learns only at its next count that a neighbour has dropped a file, and left it a larger share.
+    wait_until(lambda: max(map(cached_bytes, cluster.workers)) <= 100 * MIB, "each cache to be in its bound")
 
 
 def test_all_of_a_workers_threads_share_one_heap(cluster, idle):
