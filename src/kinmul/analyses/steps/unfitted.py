@@ -15,11 +15,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.analyses.kinship import THIRD_DEGREE
-from kinmul.analyses.steps import called_fit, standardised
+from kinmul.analyses.steps import called_fit, shared_markers, standardised
 from kinmul.analyses.steps.interface import Genotypes, NoAnswer, Steps
 from kinmul.arithmetic.thin import dense
 from kinmul.arithmetic.thin.dense import Matrix, Vectors
-from kinmul.arithmetic.thin.step import Step
 
 MOST_GROUPS = 1 + called_fit.PREDICTORS  # one for each corner
 # Strangers scatter by 0.5 / √markers. With so many, or with a quarter of their calls, they reach a degree
@@ -103,18 +102,14 @@ def _suffices(kept: Counts | np.integer, calls: Counts | np.integer) -> Mask:
 
 def over_calls(weights: NDArray[np.generic]) -> Steps[Counts]:
     """Each sample's sum of these whole numbers, over the markers at which it is called."""
-    thin = np.zeros((2, 1, len(weights)), np.int32)
-    thin[1] = weights
-    [[uncalled]] = yield Step("markers", standardised.planes_of(has_missing=True), thin)
-    return np.asarray(thin.sum(dtype=np.int64) - uncalled)
+    [sums] = yield from shared_markers.sums_over_calls(weights.astype(np.int64)[None])
+    return np.asarray(sums)
 
 
 def uncalled_among(samples: Mask) -> Steps[Counts]:
     """How many of these lack each marker."""
-    sums = yield Step(
-        "samples", standardised.planes_of(has_missing=True), samples.astype(np.int32)[None, None]
-    )
-    return np.asarray(sums[1, 0])
+    [calls] = yield from shared_markers.calls_by_marker(samples[None])
+    return np.asarray(samples.sum() - calls)
 
 
 def _excesses(training: Vectors, minor: Vectors, width: int) -> Steps[tuple[NDArray[np.uint8], Matrix]]:
