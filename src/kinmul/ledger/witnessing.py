@@ -70,7 +70,6 @@ class Report(msgspec.Struct, frozen=True):
 class Change:
     """A committed change whose answer waits."""
 
-    is_job: bool
     overdue: bool = False  # the store has had its time
     note: Position | None = None
     is_synced: bool = False  # its note, to this coordinator's files
@@ -148,7 +147,7 @@ class MarkState:
 
     def changed(self, *, is_job: bool) -> Change:
         self._owed = True
-        self._for_the_round.append(change := Change(is_job))
+        self._for_the_round.append(change := Change())
         if is_job:  # the witnesses may stand in for the store at once
             self._for_the_note.append(change)
         return change

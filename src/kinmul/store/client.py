@@ -246,12 +246,9 @@ class Store:
 
         return await self._call(self._listings, key, look)
 
-    async def get_checked(self, key: str, digest: str, size: int | None = None) -> bytes:
-        """Bytes that have this digest, or else `Corrupt`, `Mismatch` or `Missing`.
-
-        An object larger than `size` is not read at all: an S3 that ignores a signed length takes any.
-        """
-        return await _from_any_place(key, lambda place: self._read_or_give_up(place, digest, size))
+    async def get_checked(self, key: str, digest: str) -> bytes:
+        """Bytes that have this digest, or else `Corrupt`, `Mismatch` or `Missing`."""
+        return await _from_any_place(key, lambda place: self._read_or_give_up(place, digest, None))
 
     async def get_chunk(self, key: str, digest: str, size: int = chunks.LARGEST_CHUNK) -> chunks.Chunk:
         """As `get_checked`, for an input chunk that is at most `size` bytes when it is expanded."""

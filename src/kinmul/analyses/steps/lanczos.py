@@ -235,11 +235,6 @@ class WideSearch(Search):
         return self._mixed(mixtures[: self.width]) if values[0] > 10 * values[self._wanted - 1] else None
 
 
-def largest(multiply: Multiply, size: int, wanted: int, most_passes: int) -> Steps[Eigenpairs]:
-    """For an analysis that stops after a few passes, converged or not."""
-    return WideSearch(size, wanted, most_passes).run(multiply)
-
-
 class _Lanes:
     """Blocks that are being multiplied. Their steps take turns, so their images come in their own order."""
 

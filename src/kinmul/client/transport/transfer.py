@@ -24,7 +24,6 @@ Progress = Callable[[int, int], None]  # told how many of how many are done
 
 STREAMS = 16  # a stream idles for a round trip and the store's own delay before each chunk
 _RESTARTED = b"has restarted"  # which ends all URLs of a gateway
-PART = 1 << 18  # bytes, after each of which a transfer reports progress and asks if it is still wanted
 LAP_S = 1.0  # for which two attempts at the same bytes are compared
 
 # httpx logs every URL, and a signed one opens a chunk to whoever reads the log.
