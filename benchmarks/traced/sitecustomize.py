@@ -2,7 +2,8 @@
 
 A worker writes to its folder: each task's seconds by stage to waits.jsonl, for `benchmarks.waits`, and how
 many tasks are in each stage to stages.jsonl, for `benchmarks.time_table`. It costs a task some tens of
-microseconds. A client writes to the file that BENCHMARK_REQUESTS names.
+microseconds. Why a stage or a task failed goes to failures.jsonl.
+A client writes to the file that BENCHMARK_REQUESTS names.
 """
 
 import os
@@ -49,6 +50,10 @@ def _trace_tasks() -> None:
         threading.Thread(target=write_stages, daemon=True).start()
         return open("waits.jsonl", "a", buffering=1)
 
+    def note_failure(where, why):
+        with open("failures.jsonl", "a") as file:
+            print(json.dumps({"time": round(time.time(), 2), "in": where, "why": repr(why)[:500]}), file=file)
+
     @contextlib.contextmanager
     def counting(stage):
         seconds, inside = account.get(None) or (Counter(), Counter())
@@ -57,6 +62,9 @@ def _trace_tasks() -> None:
         inside[stage] += 1
         try:
             yield
+        except Exception as error:
+            note_failure(stage, error)
+            raise
         finally:
             inside[stage] -= 1
             tasks_in[stage] -= not inside[stage]
@@ -90,6 +98,8 @@ def _trace_tasks() -> None:
         began, file = time.time(), log()
         with counting("task"):
             ending = await perform(self, task, effort)
+        if ending["status"] != "done":
+            note_failure(type(task).__name__, ending)
         waits = {stage: round(each, 4) for stage, each in seconds.items() if not inside[stage]}
         line = {"job": self.context.job, "kind": type(task).__name__, "began": began, "ended": time.time()}
         print(json.dumps(line | {"waits": waits | {"cpu": round(effort.cpu_s, 4)}}), file=file)
