@@ -74,3 +74,26 @@ A model that had written none of these changes compared every test that was chan
 | `check/test_independence.py` | As strict. The missing calls are counted before the recording begins, as they were when a chunk was counted on arrival. |
 | `check/mutants.py` | As strict: the mutant of negative raw entries moved to C with its code. |
 | `scheduling/test_outlook.py` | Stricter: each cause must be measured, and a brief wait may not be blamed. |
+
+## All tests that lost an assertion since 5be2bace
+
+A model that had written none of these changes read every removed assertion, limit and test between 5be2bace and e2ca087a, in 56 files. It only read them.
+**Each belongs to a behaviour that was deleted on purpose, or has a replacement.** The files that are not listed here or above followed a name, a message or a signature.
+
+| test | verdict |
+| --- | --- |
+| `genotypes/test_hidden_variant_sites.py`, `test_joint_files.py`, `test_absent_sites.py`, `test_roads.py` | The guessing of absent sites [was deleted](absent-sites-are-declared.md). `test_paired_kinds.py` is stricter, since it demands every marker and call of 435 pairs of files. Other spellings, PLINK 1's frames and merged families have moved. **Withdrawn:** a false `--absent ref` for a filtered file is no longer refused. |
+| `archive/test_backlog.py`, `test_surviving.py` | The readers' own streams and timeouts [were deleted](a-reader-does-not-wait-for-holders.md). `test_late_holders.py` is stricter: a table is read while its holders are frozen and the store stays down. |
+| `api/test_earlier_clients.py` | Serving earlier clients was deleted. Stricter: every kind of request is refused, for the headers of two versions. |
+| `net/test_http.py` | Stricter. Only the tests' signatures changed, and each runs with both clients. |
+| `integrity/test_quorums.py` | Stricter on old disks, and N1662's expected failure now passes. **Withdrawn:** with one of only two racks lost and the store away, a change is no longer confirmed. [The manual](../docs/old-disks.md) says so. |
+| `integrity/test_bystanders.py`, now `test_worker_witnesses.py` | It has every test that it had, and two more. N1663's now shows a stated limit. |
+| `open_bugs/`: N1132, N1201, N1202, N1621, N1625; also N1603, N1607 and R20 | Fixed. Each has a passing test, which its file in `bugs/` names. |
+| N162, N1081, N1138, N1200, N1380, N1609, N1626 | **The former expected failure would still fail.** Each is now wholly or partly a stated limit, and a test shows the limit or its remedy. |
+| `open_bugs/test_lists.py` | The README has one link in place of a line for each open bug, on purpose. Each still needs its expected failure. |
+| `pc_relate/test_job.py` | **A changed case:** the warning of a rare ancestry takes three such samples, where it took two. Two now get no component, and the test demands that the review names them. |
+| `engine/test_rosters.py` | The forgetting of lost workers moved to the ledger, and its test to `ledger/test_attendance.py`. |
+| `worker/test_priority.py` | Giving way was replaced by [one queue](one-queue-for-a-link.md), which `worker/test_link.py` tests in more cases. |
+| `worker/test_limits.py` | Its bound on each worker's cache had become one on their sum. It is on each worker again, but the test now waits for it, and counts a shared file by its share. |
+| `ledger/test_precedents.py`, `store/test_seals.py` | Stricter: the served work is exact for any number of jobs, and the seals are tried on two sizes of store. |
+| `upgrade/test_new_plans.py`, `planning/test_sampled_plans.py` | This reader changed them itself, from protocol 18 to 19, and added the matrices that need 20. They have had no second reader. |
