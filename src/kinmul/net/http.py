@@ -31,6 +31,7 @@ STALLED_S = 30.0  # a reader that takes no byte for this long loses its connecti
 IDLE_S = 120.0  # a server keeps connections twice as long, so that it is `HttpClient` that closes its own
 _TCP_INFO = struct.Struct("=B119xQ")  # of Linux: the connection's state, and the bytes acknowledged
 _ESTABLISHED = 1
+_TCP_NOTSENT_LOWAT = 25  # of Linux. conda-forge builds Python without this name
 
 
 class Progress(Protocol):
@@ -152,7 +153,7 @@ async def send(request: web.Request, reply: Reply) -> web.StreamResponse:
         await response.prepare(request)
         step = TURN_SLICE if reply.turn else SLICE
         if reply.turn and (connection := request.get_extra_info("socket")):
-            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, TURN_SLICE)
+            connection.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, TURN_SLICE)
         async with reply.turn or contextlib.nullcontext() as turn, _while_reader_takes_bytes(request):
             for at in range(0, len(body), step):
                 await response.write(body[at : at + step])

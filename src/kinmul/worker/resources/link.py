@@ -27,6 +27,7 @@ import numpy as np
 from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest
 
+from kinmul import disks
 from kinmul.worker.resources.turns import outranks
 
 PLACES = 4  # of a link, or one for each worker if they are more
@@ -76,7 +77,7 @@ class Link:
         try:
             self._descriptor = os.open(file, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600)
         except OSError:  # then this worker has a queue of its own
-            self._descriptor = os.memfd_create(file.name)
+            self._descriptor = disks.memory_file()
         self._rows = np.empty(MOST_ROWS, _ROW)
         self._queue: list[_Entry] = []
         self._arrivals = itertools.count()
