@@ -29,8 +29,10 @@ async def test_committed_stripes_still_count_while_a_new_owner_has_no_worker():
     done = dict.fromkeys(PLAN.stripes[0].tiles + PLAN.stripes[1].tiles + PLAN.stripes[2].tiles[1:], "digest")
     ledger = AsyncMock()
     ledger.ownership.commit.side_effect = Fenced
-    await OwnedJob(Claim("job", "ada", 2, PLAN, 0, done), Pool("one", Mock(), 1e8), ledger, Watchdog()).run()
-    assert ledger.ownership.commit.call_args.args[3].stripes_done == 2
+    claim = Claim("job", "ada", 2, PLAN, 0, done, cpu_s_shown={"multiply": 7})
+    await OwnedJob(claim, Pool("one", Mock(), 1e8), ledger, Watchdog()).run()
+    told = ledger.ownership.commit.call_args.args[3]
+    assert (told.stripes_done, told.cpu_s) == (2, {"multiply": 7})
 
 
 async def test_a_job_that_has_outgrown_its_forecast_tells_its_workers_and_the_ledger_a_later_rank():
@@ -43,6 +45,7 @@ async def test_a_job_that_has_outgrown_its_forecast_tells_its_workers_and_the_le
     workers.topology = Topology(frozenset(each.machine for each in views))
     work, rate = workers.census.capacity.core_rate, workers.census.rate  # forecast to take one CPU-second
     claim = Claim("job", "ada", 1, PLAN, fairness.rank(0, work, [], rate), {}, work=work)
+    claim = msgspec.structs.replace(claim, cpu_s_shown={"multiply": 7, "check": 1})  # N2691
     (owner := OwnedJob(claim, workers, ledger, Watchdog())).tick()
     for cpu_s, counted in (1.5, 1), (100, 100), (150, 100):
         owner._scheduler.cpu_s["multiply"] = cpu_s
@@ -51,6 +54,7 @@ async def test_a_job_that_has_outgrown_its_forecast_tells_its_workers_and_the_le
         assert (told.rank, told.work) == pytest.approx(
             (fairness.rank(0, counted * work, [], rate), counted * work)
         )
+        assert told.cpu_s == {"multiply": 7 + cpu_s, "check": 1}
         assert owner.assignment_for(owner._scheduler.state.slots[0].name).rank == told.rank
     owner._leave_workers()
 

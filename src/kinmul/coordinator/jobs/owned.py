@@ -438,8 +438,9 @@ class OwnedJob:
         if (job := self._job) is None or self._outlook is None:
             claim = self.claim
             done = claim.plan.stripe_count - len(open_stripes(claim.plan, claim.done))
-            return JobProgress([], max(done, claim.stripes_shown), "workers: none is answering")
-        slots = job.state.slots
+            shown = max(done, claim.stripes_shown)
+            return JobProgress([], shown, "workers: none is answering", cpu_s=claim.cpu_s_shown)
+        slots, earlier = job.state.slots, self.claim.cpu_s_shown
         self._move_rank(job)
         return JobProgress(
             rank=self.claim.rank,
@@ -448,7 +449,7 @@ class OwnedJob:
             stripes_done=max(job.stripes_done, self.claim.stripes_shown),
             waiting_for=job.waiting_for,
             quarantined=list(job.quarantined),
-            cpu_s=dict(job.cpu_s),
+            cpu_s=earlier | {kind: earlier.get(kind, 0) + own for kind, own in job.cpu_s.items()},
             seconds_left=round(self._outlook.seconds_left, 2),
             slow_because=self._outlook.slow_because,
             unhindered_s=self._outlook.unhindered_s,

@@ -23,6 +23,7 @@ from kinmul.ledger.records.room import (
     RESERVING_LITTLE,
     UNRESERVED,
 )
+from kinmul.ledger.records.usage import CPU_S_BY_KIND
 from kinmul.protocol.tasks import PROTOCOL
 
 CLOCK_SLACK_S = 5  # a smaller step of the clock is waited out
@@ -261,6 +262,7 @@ RETURNING id AS job_id, attempt, user_name AS user, epoch, rank, work, forecast_
     coalesce(CASE WHEN attempt <> '' THEN substring(progress::text, '"stripes_done":([0-9]+)')::int END, 0)
         AS stripes_shown,
     coalesce(substring(progress::text, '"steps_done":([0-9]+)')::int, 0) AS steps_shown,
+    coalesce({CPU_S_BY_KIND}, '{{}}') AS cpu_s_shown,
     CASE epoch WHEN 1 THEN 0 ELSE greatest(0, {seconds("clock_timestamp() - started_at")}) END AS running_s,
     plan::jsonb || coalesce((SELECT jsonb_build_object('a', facts) FROM cohorts WHERE id = repair_a), '{{}}')
         || coalesce((SELECT jsonb_build_object('b', facts) FROM cohorts WHERE id = repair_b), '{{}}')

@@ -45,6 +45,7 @@ class Claim(msgspec.Struct, frozen=True):
     attempt: str = ""
     stripes_shown: int = 0  # by an earlier attempt. A job's report never goes back
     steps_shown: int = 0  # by an earlier owner
+    cpu_s_shown: dict[str, float] = {}  # by earlier owners
     work: float = 0  # the multiply-adds that its rank stands for
     marker_lists: bytes = b""
 

@@ -9,8 +9,8 @@ from kinmul.ledger.database import Database
 # A job counts on the day, in UTC, on which it ended. PostgreSQL takes no field from JSON that has a NUL
 # anywhere, as an error's text might, so the seconds are cut out of the text.
 _DAY = "(ended_at AT TIME ZONE 'UTC')::date"
-_CPU_S = """coalesce((SELECT sum(value::float8)
-    FROM json_each_text(substring(progress::text FROM '"cpu_s":([{][^}]*[}])')::json)), 0)"""
+CPU_S_BY_KIND = """substring(progress::text FROM '"cpu_s":([{][^}]*[}])')::json"""
+_CPU_S = f"coalesce((SELECT sum(value::float8) FROM json_each_text({CPU_S_BY_KIND})), 0)"
 
 # For the statement that forgets jobs. It needs their `user_name`, `ended_at` and `progress` in `forgotten`.
 REMEMBER = f"""
