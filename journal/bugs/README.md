@@ -7,6 +7,8 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
+| N2693 | [A matrix's frequencies and weights count against no quota](N2693-marker-lists-escape-the-quota.md) | a testing model |
+| N2694 | [With far more samples than markers, rounding takes an eigenvalue below rrBLUP's limit](N2694-rounding-can-make-a-matrix-of-few-markers-indefinite.md) | a testing model |
 | N1424 | [One stalled worker can make a job of a fraction of a second take half as long again](N1424-a-stall-costs-a-short-job-over-a-quarter.md) | a reviewing model |
 
 ## Settled
@@ -15,6 +17,9 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | --- | --- | --- |
 | R2540 | [A miscomputing worker was once not quarantined](R2540-a-miscomputing-worker-was-not-quarantined-once.md) | the suite |
 | R2600 | [First reads hold their user's turns while the witnesses are away](R2600-first-reads-hold-their-users-turns-while-witnesses-are-away.md) | the suite |
+| N2690 | [On conda-forge's Python, workers cannot send each other large replies](N2690-large-jobs-hang-on-conda-forges-python.md) | a testing model |
+| N2691 | [A job's CPU time starts again at zero when another coordinator takes it over](N2691-usage-drops-the-cpu-of-earlier-owners.md) | a testing model |
+| N2692 | [A file of weights with a long name gives a traceback](N2692-a-long-name-of-a-marker-file-gives-a-traceback.md) | a testing model |
 | N2481 | [`verify` ignores `--missing mean`, and `--min` between two cohorts](N2481-verify-ignores-two-given-options.md) | a testing model |
 | N2480 | [A merge forgets what its parts' absent sites mean](N2480-a-merge-forgets-what-absent-sites-mean.md) | a testing model |
 | N2500 | [Two monitors of a larger store may go on from an old disk](N2500-two-monitors-go-on-from-an-old-disk.md) | a testing model |

@@ -28,6 +28,14 @@ def match(tmp_path):
     return match
 
 
+@pytest.mark.parametrize("name", ["w" * 201, "a\tb"], ids=["long", "tab"])
+def test_a_name_that_the_provenance_cannot_hold_is_refused(tmp_path, name):
+    """N2692."""
+    (tmp_path / name).write_text("rs0 1\n")
+    with pytest.raises(Refused, match="rename it"):
+        MarkerOptions(weights=tmp_path / name)
+
+
 def test_frequencies_become_those_of_the_counted_allele(match):
     unused = "9\t.\tA\tC,G\t0.1,0.2\t8\n9\t.\tA\tC\tnan\t0\n"
     assert match("read_freq", AFREQ + unused).lists.frequencies.tolist() == [0.25, 0.75, 0]

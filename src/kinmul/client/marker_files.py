@@ -85,7 +85,13 @@ class _Given:
             name, *rest = (fields[column].strip('"') for column in columns)  # as R quotes them
             self._by_id[name].append(_Line(number, rest))
         if path.is_file():  # a pipe gives its bytes only once
-            self.file = models.MarkerFile(name=path.name, digest=blake3(path.read_bytes()).hexdigest())
+            digest = blake3(path.read_bytes()).hexdigest()
+            try:
+                self.file = models.MarkerFile(name=path.name, digest=digest)
+            except ValueError:
+                raise bad_file(
+                    path, "its name has a control character or over 200 characters; rename it"
+                ) from None
 
     def lines(self, source: Source) -> list[_Line]:
         """One for each of the source's markers."""
