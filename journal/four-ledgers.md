@@ -28,6 +28,23 @@ So a commit takes about 0.17 ms longer, or 15%. Four nodes outlive no more simul
 
 Each is one run. A machine's own boot comes on top. These runs were made before [stamps](a-store-without-one-node.md#stamps-replace-an-assumption). Ten random schedules of `test_random_faults.py`, run once on four nodes, lost no commit.
 
+### When the machines do not fail together
+
+A testing model followed the manual on four network namespaces, with TLS, the firewall rules and a second account for heads and workers. Two clients uploaded and multiplied throughout. The machines
+lost their power one after another, and all but one returned. Each row is one run, at a load of 60 to 110.
+
+| store nodes | seconds between the cuts | the dead machine failed | seconds until a job was accepted |
+| --- | --- | --- | --- |
+| three | 4 | first | 31 |
+| three | 4 | last | 28 |
+| four | 4 | last | none in 130; then 17 after the dead machine had started |
+| four | 25 | second | none in 130; then 27 after the dead machine had started |
+
+The last two rows are [the stated limit](../docs/store.md#when-all-nodes-were-down) of a store that had lost another node before. Four seconds are enough to meet it, so machines on separate batteries will.
+The ledger had returned in 9 s in the third row. No confirmed cohort or job was lost: 254 jobs were read again with three store nodes, and 219 with four.
+
+The cluster with three store nodes was made by 5be2bace with three ledgers. It was upgraded node by node and given its fourth ledger under load, and no call failed once the coordinators were upgraded.
+
 ## etcd stays at three
 
 Four etcd nodes outlive one fault, as three do, and a new cluster would need three founders in place of two. The ledger's safety rests on nothing in etcd, so it needs no fourth vote against an old disk. Three also means that growing the ledger does not touch etcd.
