@@ -236,3 +236,11 @@ async def test_the_jobs_reach_every_fallback_and_each_added_product_is_tested(
     monkeypatch.setattr(finishing, "pack", pack)
     await rig.make_tiles()
     assert seen[0] == products and await rig.check(0) == "wrong"
+
+
+@pytest.mark.parametrize(("job", "by_bands"), [("sampled", True), ("sampled spans", False), ("raw", False)])
+async def test_only_a_job_that_reads_whole_bands_from_the_disk_fetches_its_chunks_there(
+    job, by_bands, tmp_path
+):
+    rig = await started(job, tmp_path)
+    assert [side.by_bands for side in await rig.context.sides()] == [by_bands, by_bands]

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import os
 import time
 from collections import Counter
@@ -22,7 +23,7 @@ from kinmul.worker.inputs import rows as inputs
 from kinmul.worker.inputs.cache import DiskCache
 from kinmul.worker.inputs.fetching import Fetcher
 from kinmul.worker.resources import link
-from kinmul.worker.resources.turns import Effort
+from kinmul.worker.resources.turns import Effort, Threads
 from tests import matrices
 from tests.cluster import running, wait_until
 from tests.net import pool
@@ -384,6 +385,34 @@ async def test_tiles_that_share_a_band_queue_its_chunks_once(stack, tmp_path, mo
     tiles.pop(0).cancel()  # the next must take over
     await asyncio.gather(*tiles)
     assert all(map(worker.has, source.digests)) and len(queued) <= 2 * 12
+
+
+@pytest.mark.parametrize("is_home", [False, True])
+async def test_a_band_goes_straight_to_the_disk_and_is_hashed_once_more_when_read(
+    stack, tmp_path, monkeypatch, is_home
+):
+    store, digest, hashed = Store(12), chunks.digest, []
+    [worker] = await pool_of(stack, tmp_path, store, 1)
+    worker.homes = worker.homes if is_home else Homes(())
+    await worker.prefetch(source := await worker.open(store.cohort, by_bands=True), range(12), Effort(0))
+    assert not any(map(worker.memory.get, source.digests))
+    assert len(list((tmp_path / "worker-0").iterdir())) == 12 + is_home  # and the cohort's index
+    monkeypatch.setattr(chunks, "digest", lambda data: hashed.append(data) or digest(data))
+    assert await read_band(worker, source) == b"".join(store.parts)
+    assert len(hashed) == 12 and len(store.reads) == 1 + 12
+
+
+async def test_a_band_that_the_disk_cannot_take_is_not_fetched_again(stack, tmp_path):
+    [worker] = await pool_of(stack, tmp_path, store := Store(12), 1)
+    (tmp_path / "worker-0").rmdir()
+    await worker.prefetch(source := await worker.open(store.cohort, by_bands=True), range(12), Effort(0))
+    assert await read_band(worker, source) == b"".join(store.parts)
+    assert len(store.reads) == 1 + 12
+
+
+async def read_band(worker, source):
+    source = dataclasses.replace(source, cohort=replace(source.cohort, missing=1))
+    return (await worker.load_band(source, range(12), Effort(0), Threads(1, 0))).tobytes()
 
 
 def test_a_new_cohort_is_multiplied_without_the_store_and_without_one_of_its_homes():

@@ -48,6 +48,7 @@ class Input:
     digests: Sequence[str]
     routes: Routes
     made_from: "tuple[Input, Recipe] | None" = None  # if it is a view
+    by_bands: bool = False  # the job reads it with `Inputs.load_band`, so its chunks go straight to the disk
 
     def chunks_of(self, spans: Iterable[range]) -> list[int]:
         step, samples = chunks.chunk_rows(self.cohort.markers), self.cohort.samples
@@ -112,16 +113,17 @@ class Inputs:
         self._joining = [asyncio.Lock() for _ in self._reading]
         self._joined: WeakValueDictionary[tuple[object, ...], Packed] = WeakValueDictionary()  # while in use
         self._wanted: set[str] = set()  # of those that are arriving, the ones that a task here will use
+        self._for_disk: set[str] = set()  # and of those, the ones that it will read from the disk
         self._offers: set[asyncio.Task[None]] = set()
 
-    async def open(self, cohort: CohortFacts) -> Input:
+    async def open(self, cohort: CohortFacts, *, by_bands: bool = False) -> Input:
         count = chunks.chunk_count(cohort.samples, cohort.markers)
         index = await self._get(cohort.id, cohort.digest, Routes(self.homes, self._name, count))
         if (digests := self._indexes.get(cohort.digest)) is None:
             self._indexes.put(cohort.digest, digests := chunks.read_index(index), 4 * len(index))
         source = Input(cohort, digests, Routes(self.homes, self._name, count, digests))
         if not (view := cohort.view):
-            return source
+            return replace(source, by_bands=by_bands)
         parent, choice = await self.open(view.parent), await self.whole(source, view.choice)
         return replace(source, made_from=(parent, Recipe(cohort, view.parent, choice)))
 
@@ -147,6 +149,8 @@ class Inputs:
             cohort, digest = source.cohort.stored_under(index), source.digests[index]
             async with self._link.turn(effort.rank, digest, partial(self._lacks, digest)) as transfer:
                 if transfer.began:
+                    if source.by_bands:
+                        self._for_disk.add(digest)
                     await self._for_use(cohort, digest, source.routes, transfer)
             if digest in self._arriving:  # for another task, so waiting for it takes no turn
                 await self._get(cohort, digest, source.routes)
@@ -454,7 +458,12 @@ class Inputs:
             chunk = await self._fetcher.fetch(cohort, digest, route, transfer)
             if serve:
                 await asyncio.to_thread(self._disk.write, stored_name(digest), chunk.stored)
-            if digest in self._wanted and serve and chunk.stored is chunk.packed:  # one file serves both
+            is_written = serve and chunk.stored is chunk.packed  # one file serves both purposes
+            if digest in self._for_disk and not is_written:
+                await asyncio.to_thread(self._disk.write, digest, chunk.packed)
+            if digest in self._for_disk and self._disk.holds(self._disk.name_of(digest, len(chunk.packed))):
+                return chunk
+            if digest in self._wanted and is_written:
                 await asyncio.to_thread(self.memory.remember, digest, chunk.packed)
             elif digest in self._wanted:
                 await self.keep(digest, chunk.packed)
@@ -468,6 +477,7 @@ class Inputs:
 
     def _arrived(self, digest: str) -> None:
         self._wanted.discard(digest)
+        self._for_disk.discard(digest)
         with contextlib.suppress(KinmulError, asyncio.CancelledError):  # whoever still waits hears of it
             self._arriving.pop(digest).result()
 

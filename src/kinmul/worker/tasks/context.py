@@ -5,6 +5,7 @@ from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Hashable
 from contextlib import AbstractAsyncContextManager, asynccontextmanager
 from dataclasses import dataclass
+from functools import partial
 from typing import Any, NamedTuple
 
 import msgspec
@@ -121,7 +122,11 @@ class JobContext:
     async def sides(self) -> list[Input]:
         """A and B."""
         if not self._sides:
-            self._sides = await asyncio.gather(*map(self.equipment.inputs.open, (self.plan.a, self.plan.b)))
+            plan = self.plan
+            open_side = partial(
+                self.equipment.inputs.open, by_bands=bool(plan.sampling) and not plan.splits_markers
+            )
+            self._sides = await asyncio.gather(*map(open_side, (plan.a, plan.b)))
         return self._sides
 
     def kept(self, name: int | str, make: Callable[[], NDArray[Any]]) -> NDArray[Any]:
