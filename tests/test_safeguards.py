@@ -641,6 +641,14 @@ POLICIES = {
         "test_placement.py",
     ),
     "spares divide the blocks": ("policies/tiles.py", "OTHER_BLOCK = 8", "OTHER_BLOCK = 0", "spares_divide"),
+    "squads check their own tiles": ("policies/tiles.py", "+ OTHER_SQUAD", "", "test_squads.py"),
+    "squads help their own members": ("policies/products.py", "/= OTHER_SQUAD", "/= 1", "test_squads.py"),
+    "squads halve the longer side": (
+        "policies/groups.py",
+        "if state.keeps_to_squads",
+        "if 0",
+        "test_squads.py",
+    ),
     "decoders may connect": (
         "policies/lateness.py",
         "guess_s += connecting_s",

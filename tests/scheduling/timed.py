@@ -177,7 +177,7 @@ class Timed:
             for number, task in worker.tasks.items()
             if isinstance(task, Multiply) and number not in worker.ended
             for part in worker.parts[number]
-            if (number, part.stripe) not in worker.running
+            if (number, part.stripe) not in worker.running and self.has_rows(worker, part)
         ]
         for task in sorted(queue, key=lambda each: each.priority):
             parity = self.parity_under_way(worker) if task.priority < IDLE_TIME else []
@@ -196,6 +196,9 @@ class Timed:
                     max(0, worker.inputs_at - self.now) + seconds, self.end, worker, task, {"wall_s": seconds}
                 )
 
+    def has_rows(self, worker, task):
+        return True
+
     def stop(self, worker, products):
         for began, seconds in map(worker.running.pop, products):
             self.cpu_s += min(seconds, min(self.now, worker.stalled_at) - began)
@@ -213,6 +216,7 @@ class Timed:
             task.id not in worker.tasks
             or (task.id, task.stripe, "begun") in self.made
             or self.now >= worker.stalled_at
+            or not self.has_rows(worker, task)
         ):
             return
         sources, needed = (task.replies, self.plan.needed) if isinstance(task, Decode) else ([task.source], 1)

@@ -245,6 +245,7 @@ class Group:
     dealt: dict[Stripe, None] = field(default_factory=dict)  # at some point. It may still list verified ones
     threads: int = 1  # of its middling member, for which its batches are cut
     pace: float = 1  # that member's power
+    by_rows: bool = True  # its squads divide the rows of its region between them, and not the columns
 
     def backlog(self, needed: int) -> int:
         """Products that have yet to be dealt, without parity, which nothing has to wait for."""
@@ -285,6 +286,8 @@ class JobState:
         self.stripes_left = self.tiles_left = 0  # of the plan's
         self.spare_slowness = 1.0  # how many times as long a grid's spare takes for a product
         self.all_check = False  # the spares could not check all that the grid makes
+        # A sampled job multiplies so little for each row that fetching rows takes longer than multiplying.
+        self.keeps_to_squads = bool(plan.sampling) and plan.systematic
         self.with_parity = True  # for a grid's last wave. Without, a late tile is only repeated
         self.topology = Topology()
         self.several_racks = False  # that have live workers, and some of which were named
@@ -396,6 +399,17 @@ class JobState:
     def spares(self, group: Group | None) -> list[Slot]:
         """The members that hold every block of the group. With a single block, that is all of them."""
         return group.present(self.plan.needed if self.plan.needed > 1 else 0) if group else []
+
+    def squad(self, group: Group, point: int) -> int:
+        """Returns the block of A, or of B, that a point of the grid multiplies or that a spare checks.
+
+        The members with the same block are a *squad*. While they help and check only each other, none of them
+        fetches that cohort's other blocks. See journal/squads-that-share-their-rows.md.
+        """
+        plan = self.plan
+        if point >= plan.needed:
+            return (point - plan.needed) % (plan.p if group.by_rows else plan.q)
+        return point // plan.q if group.by_rows else point % plan.q
 
     def enlist(self, worker: WorkerView) -> Slot:
         state = SlotState.LAGGING if worker.slow else SlotState.PROMPT

@@ -48,6 +48,9 @@ class Groups:
         fresh = self._regions(listing, count, together, list(map(self._share, groups)))
         repeated = self._regions(np.concatenate([listing[:0], *(each.listing[:1] for each in again)]), count)
         for group, region, places in zip(groups, fresh, repeated, strict=True):
+            if state.keeps_to_squads:  # halving the longer side saves more rows
+                tops, lefts = map(np.unique, geometry.first_bands(plan, listing[region, 0]))
+                group.by_rows = len(tops) * plan.tile_shape[0] >= len(lefts) * plan.tile_shape[1]
             batches = [again[at] for at in places]
             batches += batching.cut(plan, listing[region], group.threads, self._sizes)
             state.open(batches)
@@ -148,6 +151,7 @@ class Groups:
     def _add(self, members: Iterable[WorkerView | None]) -> Group:
         size = self._plan.workers
         self._state.groups.append(group := Group([None] * size, [deque() for _ in range(size)]))
+        group.by_rows = self._plan.a.samples >= self._plan.b.samples
         for point, worker in enumerate(members):
             if worker:
                 group.assign(self._state.by_name.get(worker.name) or self._state.enlist(worker), point)

@@ -34,6 +34,7 @@ from kinmul.scheduling.state import (
 MOST_ATTEMPTS = 3  # at one point of one stripe at once, not counting workers that are down
 URGENT, AHEAD, ORDINARY = -1, 0, 1
 BLOCK_FETCH = 0.75  # of a product's time, for each of its two blocks that a worker lacks
+OTHER_SQUAD = 2  # times as far behind as its own squad, from which a worker helps another
 STRONGER = 1.5  # times the rate of a member, from which another helps it although it has blocks to fetch
 
 
@@ -265,6 +266,9 @@ class Products:
             return its_end - slowness * (slot.queued + queue[0].size) / slot.power
 
         scores = {point: behind(point) for point in range(self._plan.needed) if group.queues[point]}
+        for point in scores if self._state.keeps_to_squads else ():
+            if self._state.squad(group, point) != self._state.squad(group, own):
+                scores[point] /= OTHER_SQUAD
         yield from (point for point in sorted(scores, key=lambda point: -scores[point]) if scores[point] > 0)
 
     def _saves_a_round(self, slot: Slot, group: Group, spares: list[Slot], point: int) -> bool:

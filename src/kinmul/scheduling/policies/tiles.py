@@ -29,6 +29,7 @@ from kinmul.scheduling.verdicts import Verdicts
 
 MOST_AT_ONCE = 4  # decoders of a tile, or checkers of one attempt at it, not counting workers that are down
 OTHER_BLOCK = 8  # tiles more that a spare must have, before the other spare fetches a block in its place
+OTHER_SQUAD = 1 << 20  # in a job that keeps to its squads: more tiles than any worker has
 MOST_COMPARED = 24  # workers, for one task. A job may have a thousand
 SILENCE_S = 3.0  # after which a task gives up on a worker that it fetches from
 
@@ -287,19 +288,15 @@ class Tiles:
         return min(able, key=lambda s: (tile.failures[s], self._burden(s, tile), s.reviewed), default=None)
 
     def _burden(self, slot: Slot, tile: Tile) -> int:
-        """The spares divide the larger cohort's blocks between them, so each has fewer to fetch."""
-        if tile.point is None or slot.point is None or slot.point < self._plan.needed:
+        """Returns the tiles that a worker has to check, and more if this one belongs to another squad."""
+        state, group = self._state, slot.group
+        if tile.point is None or slot.point is None or group is None:
             return slot.reviewing
-        return slot.reviewing + (OTHER_BLOCK + 2 * (tile.size - 1)) * (
-            self._block_of(slot.point) != self._block_of(tile.point)
-        )
-
-    def _block_of(self, point: int) -> int:
-        """The larger cohort's block that a point of the grid multiplies, or that a spare checks."""
-        plan, by_rows = self._plan, self._plan.a.samples >= self._plan.b.samples
-        if point >= plan.needed:
-            return (point - plan.needed) % (plan.p if by_rows else plan.q)
-        return point // plan.q if by_rows else point % plan.q
+        if state.squad(group, slot.point) == state.squad(group, tile.point):
+            return slot.reviewing
+        if state.keeps_to_squads:
+            return slot.reviewing + OTHER_SQUAD
+        return slot.reviewing + (OTHER_BLOCK + 2 * (tile.size - 1)) * (slot.point >= self._plan.needed)
 
     def _review(self, slot: Slot, stripe: Stripe, tile: Tile, candidate: Candidate) -> Run:
         maker, where = candidate.maker, (self._state.next_id(), stripe.index, tile.index)
