@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from kinmul.coordinator.sampling import Sampler
-from kinmul.errors import Unavailable
+from kinmul.errors import Refused, Unavailable
 from kinmul.planning.plan import Request
 from kinmul.protocol.tasks import Pilot
 from kinmul.worker.requests.piloting import Pilots
@@ -44,6 +44,18 @@ async def test_the_seeds_come_from_two_machines_and_the_coordinator_and_are_neve
         assert sorted(workers.machines.get(seed, "own") for seed in table.seeds) == ["a", "b", "own"]
         assert seen.isdisjoint(table.seeds) and table.share < 0.6
         seen.update(table.seeds)
+
+
+async def test_the_refusal_of_a_sampled_plan_says_that_the_job_can_run_without_it(rig_of):  # noqa: F811
+    """N2660."""
+
+    async def plan(request):
+        raise Refused("no-room", "no task fits; raise worker.memory_bytes")
+
+    workers = Piloting(await rig_of("sampled"), a=True, b=True)
+    with pytest.raises(Refused, match=r"memory_bytes, or leave out --screen sampled$") as refused:
+        await Sampler(workers, workers).improve("sampled", workers.request, None, plan, None)
+    assert refused.value.reason == "no-room"
 
 
 async def test_one_machines_seeds_are_not_enough_while_the_pool_has_another(rig_of):  # noqa: F811

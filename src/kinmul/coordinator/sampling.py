@@ -52,7 +52,11 @@ class Sampler:
         No choice here looks at the seeds, so no draw is ever picked among several.
         """
         if screen == "sampled":
-            return await plan(replace(request, sampling=await self._table(request, LONGEST_PILOT_S)))
+            table = await self._table(request, LONGEST_PILOT_S)
+            try:
+                return await plan(replace(request, sampling=table))
+            except Refused as refusal:  # the full screen has a plan already
+                raise Refused(refusal.reason, f"{refusal}, or leave out --screen sampled") from None
         if screen == "full" or obstacle(request):
             return full
         gain_s, workers = _most_gain_s(request, full, pool), self._pool.sessions.values()
