@@ -410,6 +410,14 @@ async def test_a_band_that_the_disk_cannot_take_is_not_fetched_again(stack, tmp_
     assert len(store.reads) == 1 + 12
 
 
+async def test_a_band_waits_in_memory_if_the_disk_cache_is_smaller(stack, tmp_path):
+    store, disk = Store(12), DiskCache(tmp_path / "cache", 4 * 4096)
+    worker = inputs.Inputs("", disk, 1 << 20, connect(stack), store, joined(stack, tmp_path / "link"))
+    await worker.prefetch(source := await worker.open(store.cohort, by_bands=True), range(12), Effort(0))
+    assert await read_band(worker, source) == b"".join(store.parts)
+    assert len(store.reads) == 1 + 12
+
+
 async def read_band(worker, source):
     source = dataclasses.replace(source, cohort=replace(source.cohort, missing=1))
     return (await worker.load_band(source, range(12), Effort(0), Threads(1, 0))).tobytes()

@@ -114,7 +114,7 @@ class DiskCache:
 
     def __init__(self, directory: Path, limit: int, neighbours: Callable[[], Iterable[Path]] = tuple) -> None:
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        self.directory = directory
+        self.directory, self.limit = directory, limit
         self._find_neighbours = neighbours
         self._neighbours: list[Path] = []
         self._listed_until = 0.0

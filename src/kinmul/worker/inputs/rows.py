@@ -98,6 +98,7 @@ class Inputs:
         self._link = link
         self._disk = disk
         self.memory = ChunkMemory(disk, memory_bytes, borrowed_bytes)
+        self._disk_is_roomy = disk.limit >= memory_bytes + borrowed_bytes  # or chunks wait better in memory
         self._checksums: Recent[tuple[str, int], marker_spans.Checksums] = Recent(memory_bytes // 8)
         self._indexes: Recent[str, list[str]] = Recent(memory_bytes // 32)  # as they are when parsed
         self._bands: Recent[tuple[object, ...], marker_spans.Band] = Recent(memory_bytes // 16)
@@ -149,7 +150,7 @@ class Inputs:
             cohort, digest = source.cohort.stored_under(index), source.digests[index]
             async with self._link.turn(effort.rank, digest, partial(self._lacks, digest)) as transfer:
                 if transfer.began:
-                    if source.by_bands:
+                    if source.by_bands and self._disk_is_roomy:
                         self._for_disk.add(digest)
                     await self._for_use(cohort, digest, source.routes, transfer)
             if digest in self._arriving:  # for another task, so waiting for it takes no turn
