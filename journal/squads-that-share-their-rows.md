@@ -46,6 +46,9 @@ It then copied, hashed and wrote each chunk by itself. Each chunk also took fres
 Four processes that fetched 0.7 GB each from one another and then read the bands needed 9.8, 8.3 and 8.4 CPU-seconds a gigabyte before, and 7.8, 7.0 and 6.9 after, in turn on a busy machine.
 On a real worker, the line that allocates an expanded chunk fell from 21% of the lock's samples to 1%. The digests that are tested are the same: on arrival, and whenever a band is read.
 
+Our first version of that was worse where the disk cache is tiny, since new chunks pushed each other out before their use. With 30 MB of cache for a cohort of 120, six local workers moved 4.6 and 5.3 GB, against 3.0 and 2.7 before.
+Now chunks still wait in memory if that has more room than the disk cache, and the same job moves 3.0 and 2.8.
+
 **Both together, on 24 eight-core machines,** for 100,000 people at 175,000 markers. Each version ran once, the old one first, and both answers were recounted.
 
 | | the job | received | into each worker | the workers' CPU |
@@ -54,6 +57,7 @@ On a real worker, the line that allocates an expanded chunk fell from 21% of the
 | after | 28.9 s | 56 GB | 81 MB/s | 1,522 s |
 
 The upload, which neither change touches, was also quicker in the second run (36 s against 51). So the machines may have flattered it.
+On a second set of machines, the new version took 36.3 s and received 54 GB, with no run of the old one beside it. **The fall in bytes is sure, and the gain in seconds is not yet.** The million was not run again for this entry.
 
 **What it costs.** Jobs that are not sampled are scheduled exactly as before. With rows that cost nothing, we played sampled jobs on 4, 6, 7, 8 and 24 workers, healthy and with a slow worker, a dead one or a lost rack.
 Their times moved by −5% to +8%. The worst cases were a lone slow worker in a job of one or two seconds. The fault simulator draws no sampled plans, so we ran 3,000 of its seeds once with squads in every grid. All passed.
@@ -84,12 +88,16 @@ With the same four processes, a gigabyte costs the event loop 3.3 to 3.9 s, or a
 | all four | 2.8, 2.5 |
 | the threads, so that the loop reads, hashes and writes | 3.9, 5.2 |
 
-So all four would gain a quarter, and we built none. pyqwest already decrypts without the lock, but hands each part of a body to Python, even when it is asked for a whole reply. **The aim of 4 CPU-seconds a gigabyte is missed.**
+On a real worker the loop used only half of a core, so we guessed that six transfers at a time were too few. With 24, on the second set of machines, the pairs took 39.6 s against 36.3, at 66 MB/s against 62.
+The dense table's job took 13.6 s against 18.0, but the host took 10% of the cores in that run and 20% in the other. Those are single runs, and more transfers make small jobs wait, so we kept six.
+
+All four parts together would gain a quarter, and we built none. pyqwest already decrypts without the lock, but hands each part of a body to Python, even when it is asked for a whole reply. **The aim of 4 CPU-seconds a gigabyte is missed.**
 
 ## What is left
 
 - **Rows.** Squads need 11.3 GB a worker for the million, and the model's workers fetch 14.2, because of the job's end. Fixed pairs of workers with a square each would need 8.9, which is the least if a second machine checks everything.
   They would need another layout than the grid's.
+- **The job's end.** In the run of 36.3 s, the last worker received 1.6 times the median's bytes, and 14% of the cores had no task. It had probably taken over stripes whose rows it lacked, as in the model.
 - **The rate matters most.** At 250 MB/s the model's million takes 60 s, and its workers fetch 11.3 GB, since hardly a task is late. Add 27 s for the tiles at that rate. Larger requests would save the work for each chunk,
   but a band's 64 chunks have their homes on as many workers. Homes would have to be given to runs of chunks.
 - **A dense job still takes fresh memory under the lock,** since its chunks stay in memory. With a cache that was already full, the four processes got 241 and 262 MB/s instead of 152 and 211.
