@@ -72,7 +72,7 @@ Their times moved by −5% to +8%. The worst cases were a lone slow worker in a 
 | No group takes over another's stripes | 253 s for the million, against 209. Idle workers then replaced the laggards, and fetched all their rows. |
 | Taking over is priced by the rows that it needs | 214 s by itself. |
 | Only a member that is long stuck is replaced | 204 s by itself. |
-| The last two together | 185 s and 1,278 GB, and 96 s against 108 for 400,000. But with fast links and one group four times slower, 300,000 took 28 s against 21. The scheduler would have to measure the rate of fetching, and not assume it. |
+| The last two together (`experiments/priced_handover`) | 185 s and 1,278 GB, and 96 s against 108 for 400,000. But with fast links and one group four times slower, 300,000 took 28 s against 21. The scheduler would have to measure the rate of fetching, and not assume it. |
 
 ## The rate of fetching
 
