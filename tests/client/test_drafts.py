@@ -22,6 +22,7 @@ from kinmul.client.export import blocks, npy
 from kinmul.client.export.destinations import whole
 from kinmul.client.export.draft import drafting
 from kinmul.client.results.table import Table
+from kinmul.client.tiles.tiling import Tiling
 from kinmul.client.transport import transfer
 from kinmul.coordinator.results import bundling
 from kinmul.data.chunks import digest
@@ -193,6 +194,48 @@ def test_what_cannot_be_fetched_early_only_comes_later(path, kind):
         service.complete(draft)
     service.check(path)
     assert service.fetched == Counter(service.tiles.keys())
+
+
+def without_a_whole_band(service):
+    """All tiles but those of the last band of columns, as the reader sees the table."""
+    tiling = Tiling(service.manifest)
+    last = max(column for _, column in tiling.bands)
+    return service.tiles.keys() - {tiling.locate(place)[0] for place in tiling.bands if place[1] == last}
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_tiles_come_before_any_band_is_whole_and_are_held_against_the_final_digests(path, kind):
+    service = Service(kind)
+    right, early = dict(service.tiles), without_a_whole_band(service)
+    changed = sorted(early)[::4]
+    service.tiles |= {number: compress_tile(service.blocks[number] + 1) for number in changed}
+    with drafting(service, path) as draft:
+        service.commit(draft, early)
+        service.commit(draft, early)
+        assert service.fetched == Counter(early)
+        service.tiles = right
+        service.complete(draft)
+    service.check(path)
+    assert service.fetched == Counter(right.keys()) + Counter(changed)
+
+
+@pytest.mark.parametrize("kind", ["plain", "transposed"])
+def test_a_quota_that_has_room_only_for_the_table_is_enough(path, kind, monkeypatch):
+    def write_bytes(file, data, real=Path.write_bytes):
+        if file.parent.parent == path.parent and file.name.isdigit():
+            real(file, data[:10])
+            raise OSError(errno.EDQUOT, "Disk quota exceeded")
+        return real(file, data)
+
+    service = Service(kind)
+    monkeypatch.setattr(Path, "write_bytes", write_bytes)
+    with drafting(service, path) as draft:
+        for _ in range(3):
+            service.commit(draft, without_a_whole_band(service))
+        assert not list(path.parent.glob("*partial*/[0-9]*"))
+        service.complete(draft)
+    service.check(path)
+    assert max(service.fetched.values()) <= 2
 
 
 def test_a_draft_that_was_begun_for_other_tiles_is_begun_again(path):

@@ -1,6 +1,7 @@
 """Fills the blocks of a table's draft, and knows which tile lies in each."""
 
 import math
+import shutil
 import threading
 from collections import Counter
 from collections.abc import Callable, Collection, Generator, Iterable, Iterator, Mapping, Sequence
@@ -16,7 +17,8 @@ from kinmul.client.transport.transfer import Progress
 from kinmul.data.threads import in_order, threads_for
 
 MOST_THREADS = 8
-WAITING_BYTES = 256 << 20  # of tiles that wait in memory for their mirror image's band. More go to files
+WAITING_BYTES = 256 << 20  # of tiles that wait in memory for their band of rows. More go to files
+AHEAD_TILES = 96  # that are fetched before the draft looks again for whole bands
 
 T = TypeVar("T")
 Steps = Generator[None, None, None]  # each ends once a tile has been dealt with
@@ -54,7 +56,7 @@ class _Tile(NamedTuple):
 
 
 class _Waiting:
-    """Tiles of A·Aᵀ that lie at one of their two places. They are kept, so that each is fetched once."""
+    """Keeps tiles until their band of rows is written: those that came early, and mirrored ones of A·Aᵀ."""
 
     def __init__(self, folder: Path) -> None:
         self._folder, self._lock, self._bytes = folder, threading.Lock(), 0
@@ -79,6 +81,13 @@ class _Waiting:
                 (self._folder / str(number)).unlink()
             return tile
 
+    def clear(self) -> None:
+        """Drops all tiles, and also a file that was only partly written."""
+        with self._lock:
+            self.tiles, self._bytes = {}, 0
+            for file in self._folder.glob("[0-9]*"):
+                file.unlink()
+
 
 class Blocks:
     def __init__(self, tiling: Tiling, writer: Writer, draft: Path) -> None:
@@ -88,6 +97,8 @@ class Blocks:
         self._tiles = len(set(self._tile_at.values()))
         self._held: dict[Bands, str] = {}  # the digest of the tile at each place that is filled
         self._unexamined = set(self._seals.earlier)
+        # Stored tiles take about a third of the bytes that a running job's outline states.
+        self._fetches_ahead = shutil.disk_usage(draft.parent).free > tiling.outline.size_bytes // 2
         tile_bytes = 4 * math.prod(tiling.tile_shape)
         self._threads = min(MOST_THREADS, threads_for(0)) if tile_bytes >= THREADED_TILE_BYTES else 0
 
@@ -133,6 +144,24 @@ class Blocks:
         empty = [place for place in places if place not in self._held]
         yield from self._each(put, self._arriving(empty, fetch, download.listed), empty)
 
+    def fetch_ahead(self, available: Collection[int], download: NotingDownload, fetch: Fetch) -> Steps:
+        """Fetches some tiles whose band of rows is not whole yet, and keeps them until it is.
+
+        A short job on many workers has no whole band until it has almost ended, and the link would be idle.
+        """
+        known = {*self._numbers(self._unexamined), *self._waiting.tiles}
+        wanted = dict.fromkeys(self._tile_at[place] for place in self.lacking())
+        numbers = [number for number in wanted if number in available and number not in known]
+        for number, data in fetch(numbers[:AHEAD_TILES] if self._fetches_ahead else []):
+            try:
+                if data:
+                    self._waiting.add(number, _Tile(data, download.listed[number]))
+            except OSError:  # such as a quota that has room only for the table
+                self._fetches_ahead = False
+                self._waiting.clear()
+                return
+            yield
+
     def _recover(self, places: Sequence[Bands], download: NotingDownload) -> Steps:
         """Keeps those of an earlier command's blocks that are right."""
         digests = download.digests(self._numbers(places))
@@ -169,20 +198,19 @@ class Blocks:
     ) -> Iterator[tuple[_Tile, Sequence[Bands]]]:
         """Yields each tile with its places. For whole bands, a tile with two places is yielded for each."""
         by_tile = self.tiling.places(places)
-        for number in [number for number, own in by_tile.items() if len(own) > 1]:
-            self._waiting.take(number)  # it serves one place, and an outage may have left both empty
         unfetched = {number for number in by_tile if number not in self._waiting.tiles}
-        fetched = fetch([number for number in by_tile if number in unfetched])
+        fetched, served = fetch([number for number in by_tile if number in unfetched]), set(self._held)
         for own in [[place] for place in places] if self.writer.takes_whole_bands else by_tile.values():
             number = self._tile_at[own[0]]
-            if number not in unfetched:
-                yield self._waiting.take(number), own
-                continue
-            unfetched.remove(number)
-            came, data = next(fetched)
-            assert came == number
-            tile, mirror = _Tile(data, listed[number]), (own[0][1], own[0][0])
-            if self.tiling.outline.symmetric and data and mirror not in own and mirror not in self._held:
+            if number in unfetched:
+                unfetched.remove(number)
+                came, data = next(fetched)
+                assert came == number
+                tile = _Tile(data, listed[number])
+            else:
+                tile = self._waiting.take(number)
+            served.update(own)
+            if self.tiling.outline.symmetric and tile.data and own[0][::-1] not in served:
                 self._waiting.add(number, tile)
             yield tile, own
 

@@ -122,3 +122,5 @@ class Draft:
         places = blocks.lacking(self._committed - self._postponed)
         with suppress(KinmulError):
             yield from blocks.fill(places, download, fetch)
+            if not places:
+                yield from blocks.fetch_ahead(self._committed - self._postponed, download, fetch)
