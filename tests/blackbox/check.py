@@ -21,6 +21,7 @@ UNKNOWN = ("unavailable", "timeout", "crash", "hung")
 RANK = {"queued": 0, "running": 1, "done": 2, "failed": 2, "cancelled": 2}
 GRM_ERROR = 1e-7
 FAILOVER_S = 75  # the client's default patience
+WORKERS_STALL_S = 60  # if only workers fail
 ROOM_NOTICED_S = 30  # for so long after a disk was full, `no-room` is still true enough
 URL_LIFE_S = 900
 START_KNOWN_S = 120  # for so long after a gateway has started, other nodes may still sign for its last start
@@ -333,7 +334,7 @@ def exact_tables(h):
 
 @promise(3, "a job completes without N - pq of its workers")
 def spares(h):
-    return h.owed("spares")
+    return h.owed("spares", "wide")
 
 
 @promise(4, "no decode mixes versions or points (jobs taken over, or under such drills)")
@@ -879,6 +880,27 @@ def screen(h):
     return h.verdicts(is_screened)
 
 
+@promise(141, "after a power cut, four ledgers return without one machine")
+@promise(150, "and so does the store")
+def without_a_dead_machine(h):
+    yield from h.owed("dead machine")
+    yield from h.verdicts(lambda read: read["due"] == "dead machine")
+
+
+@promise(148, "a reader does not wait for frozen, dead or cut off holders")
+def without_holders(h):
+    yield from filter(None, h.owed("stalled holders"))
+    for read in h.reads:
+        if read["due"] == "stalled holders":
+            yield read["wrong"] or unless(read["t1"] - read["t0"] < WORKERS_STALL_S, read, "it stalled")
+
+
+@promise(74, "16 x 16 of 300 is exact without 44 of its workers")
+def wide_codes(h):
+    yield from filter(None, h.owed("wide"))
+    yield from h.verdicts(lambda read: read["due"] == "wide")
+
+
 for number, title in {
     20: "`verify` finds what is wrong",
     21: "files are read as plink2 reads them, or refused",
@@ -903,6 +925,16 @@ for number, title in {
     68: "millions of markers fit, and are exact",
     69: "PC-Relate loses no pair, and always has the same bits",
     72: "a folder of SeaweedFS is converted whole, also through power cuts",
+    138: "matrices between cohorts, or with frequencies, weights or groups, equal their formula",
+    139: "a merged cohort has both cohorts' calls, and ends with a colleague's share",
+    140: "`verify` takes its options from the provenance",
+    142: "no worker holds the store's key",
+    143: "a new ledger beyond loopback takes no connection in the clear",
+    144: "a killed worker leaves the list after two minutes",
+    145: "usage counts every job that has ended, and an administrator reads no result",
+    146: "a sampled screen gives the pairs and entries of a full one",
+    147: "a download during its job, or a resumed one, is exact or has no name",
+    149: "with fixed frequencies, a grown cohort's matrix is a fresh job's",
 }.items():
     promise(number, title)(lambda h: [])  # only trials observe these
 

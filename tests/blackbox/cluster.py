@@ -41,6 +41,15 @@ def send(pids, number):
             os.kill(pid, number)
 
 
+def lay_out_four(folder, tls):
+    """Writes a configuration with four ledgers and four store nodes, from which `kinmul up` carries on."""
+    (folder / "c").mkdir()
+    argv = [sys.executable, "-m", "kinmul", "init", "--out", folder / "c" / "cluster.toml", *["--tls"] * tls]
+    for role, count in {"ledger": 4, "store": 4, "coordinator": 2, "head": 2}.items():
+        argv += [f"--{role}", ",".join(["127.0.0.1"] * count)]
+    subprocess.run(argv, check=True, capture_output=True)
+
+
 class Node:
     def __init__(self, described, gid):
         self.name, self.role, self.argv = described["name"], described["role"], described["argv"]

@@ -11,7 +11,7 @@ from functools import partial
 import psutil
 from cluster import send, until
 from load import USERS, Caller
-from scenes import access, analyses, leases, old_disks, pool, room, segments, uploads
+from scenes import access, analyses, leases, machines, old_disks, pool, room, segments, uploads
 
 import kinmul
 
@@ -30,7 +30,8 @@ SCENES = {
     for each in (
         segments.store_away, segments.lost_segments, old_disks.unmarked_job, old_disks.store_writes,
         access.erasure, uploads.transfers, room.cramped, room.overflowing, pool.headless, pool.crowd,
-        analyses.analyses, pool.lost_rack, pool.deputies, leases.leases,
+        analyses.analyses, pool.lost_rack, pool.deputies, leases.leases, segments.stalled_holders,
+        machines.dead_machine, machines.wide,
     )
 }  # fmt: skip
 EPISODES = (
@@ -350,6 +351,12 @@ class Faults:
         for node in self.cluster.nodes:
             self.restart_if_exited(node)
         time.sleep(self.random.uniform(2, 6))
+        self.power_up(self.cluster.nodes, self.cut_all_power())
+        self.probe("calm")
+        return None
+
+    def cut_all_power(self):
+        """Leaves every node down, and returns the moment of the cut."""
         for node in self.cluster.nodes:
             node.pause()
         began = self.record.now()
@@ -358,11 +365,12 @@ class Faults:
         for node in self.cluster.nodes:
             node.kill()
             node.disk.restore_power()
-        for node in self.random.sample(self.cluster.nodes, len(self.cluster.nodes)):
+        return began
+
+    def power_up(self, nodes, cut_at):
+        for node in self.random.sample(nodes, len(nodes)):
             node.start()
-            self.record.note("fault", t0=began, node=node.name, role=node.role, how="power")
-        self.probe("calm")
-        return None
+            self.record.note("fault", t0=cut_at, node=node.name, role=node.role, how="power")
 
     def sick_disk(self, role=None, how=None):
         """The disks of some or all nodes of one role are full, or hang, for a while. Nothing is owed

@@ -19,7 +19,7 @@ import kinmul
 KINMUL = [sys.executable, "-m", "kinmul"]
 
 
-def write_bed(prefix, calls, ids, order=None, swapped=()):
+def write_bed(prefix, calls, ids, order=None, swapped=(), chromosomes=None):
     """`order` shuffles the markers, and those in `swapped` count their other allele."""
     order, calls = np.arange(calls.shape[1]) if order is None else order, calls.copy()
     swapped = np.isin(np.arange(calls.shape[1]), swapped)
@@ -28,7 +28,8 @@ def write_bed(prefix, calls, ids, order=None, swapped=()):
     packed = sum(codes[:, place::4] << 2 * place for place in range(4))
     prefix.with_suffix(".bed").write_bytes(b"\x6c\x1b\x01" + packed.astype(np.uint8).tobytes())
     prefix.with_suffix(".fam").write_text("".join(f"f{id} {id} 0 0 0 -9\n" for id in ids))
-    lines = (f"1 rs{n} 0 {n + 1} {'G A' if swapped[n] else 'A G'}\n" for n in order)
+    chromosomes = np.ones(calls.shape[1], int) if chromosomes is None else chromosomes
+    lines = (f"{chromosomes[n]} rs{n} 0 {n + 1} {'G A' if swapped[n] else 'A G'}\n" for n in order)
     prefix.with_suffix(".bim").write_text("".join(lines))
     return prefix.with_suffix(".bed")
 

@@ -8,6 +8,7 @@ import subprocess
 import sys
 import tempfile
 import threading
+import warnings
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -30,6 +31,7 @@ def arguments():
         "--seconds", type=float, default=480, help="of faults; 0 plays each episode once, in order"
     )
     parser.add_argument("--replicated", action="store_true")
+    parser.add_argument("--four", action="store_true", help="replicated, with four ledgers and store nodes")
     parser.add_argument("--tls", action="store_true")
     parser.add_argument("--workers", type=int, default=12, help="at least 6")
     parser.add_argument(
@@ -55,7 +57,9 @@ def arguments():
     parser.add_argument(
         "--out", type=Path, help="a new folder with a short path, for the record and the logs"
     )
-    return parser.parse_args()
+    options = parser.parse_args()
+    options.replicated |= options.four
+    return options
 
 
 def run_in_namespaces(folder):
@@ -79,13 +83,15 @@ def run_in_namespaces(folder):
 
 
 def run_trials(record, shell, trials, only):
-    from scenes import access, gateways, segments, uploads
+    from scenes import access, gateways, machines, segments, uploads
 
     def attempt(script, *arguments):
         if not only or script.__name__ in only.split(","):
             record.attempt(script, *arguments)
 
-    with ThreadPoolExecutor(4) as beside:
+    with ThreadPoolExecutor(5) as beside:
+        for script in (machines.visiting_worker, machines.ledger_beyond_loopback):
+            beside.submit(attempt, script, trials)
         beside.submit(lambda: list(map(attempt, shell.trials())))
         for script in (segments.lost_packs, gateways.gateway_urls, uploads.upload_urls, access.later_member):
             beside.submit(attempt, script, trials)
@@ -95,11 +101,16 @@ def run_trials(record, shell, trials, only):
 
 
 def scripted_users(options, world, folder):
+    from scripts.downloading import Downloads
     from scripts.growing import Adoptions, Appends
+    from scripts.matrices import Herds, Matrices
     from scripts.relating import Relatives, Steps
+    from scripts.sampling import Samples
+    from scripts.spending import Usage
     from scripts.viewing import Genomes, Lookups, Views
 
     users = Appends, Adoptions, Views, Lookups, Genomes, Relatives, Steps
+    users += Matrices, Herds, Samples, Downloads, Usage
     kinds = {each.__name__.lower(): each for each in users}
     names = options.scripts.split(",") if options.scripts else [] if options.no_trials else kinds
     return [kinds[name](world, folder, options.seed) for name in names]
@@ -107,7 +118,7 @@ def scripted_users(options, world, folder):
 
 def record_history(options, folder):
     from backups import Backups
-    from cluster import Cluster
+    from cluster import Cluster, lay_out_four
     from earlier import upgrade
     from faults import EPISODES, Faults
     from files import Shell
@@ -117,6 +128,7 @@ def record_history(options, folder):
     from trials import Trials
 
     logging.getLogger("kinmul").setLevel(logging.ERROR)  # every client would say that it is still trying
+    warnings.simplefilter("ignore", UserWarning)  # such as what each merge has lost
     flags = ["--workers", str(options.workers)]
     for setting in [*SETTINGS, *options.set]:
         flags += ["--set", setting]
@@ -125,6 +137,8 @@ def record_history(options, folder):
     layout += ["--tls"] * options.tls
     layout += ["--coordinators", options.coordinators] * bool(options.coordinators)
     layout += ["--racks", options.racks] * bool(options.racks)
+    if options.four:
+        lay_out_four(folder, options.tls)
     with Cluster(folder, flags + machines + layout, own_disks=not options.no_disks) as cluster:
         record = Record(folder)
         threading.excepthook = record.thread_died

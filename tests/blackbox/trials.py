@@ -171,6 +171,8 @@ class Trials:
         )
         for name in ("admin_token", "ledger_password"):
             self.trial(49, f"workers lack the {name}", tomllib.loads(whole)["secrets"][name] not in pool)
+        key = tomllib.loads(whole)["secrets"]["store_secret_key"]
+        self.trial(142, "workers lack the store's key", key not in pool)
 
     def limits(self):
         token = self.user()[1]

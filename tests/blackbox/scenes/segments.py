@@ -79,6 +79,31 @@ def lost_segments(faults):
     return f"of {len(jobs)} results, {len(struck)} nodes"
 
 
+def stalled_holders(faults, how=None):
+    """Results lie only on workers, and all machines but two or three stall until those have been read."""
+    how = how or faults.random.choice(["pause", "pause", "cut", "kill"])
+    requests, workers = warm_requests(faults), faults.cluster.role("worker")
+    struck = faults.random.sample(workers, max(1, len(workers) - faults.random.choice([2, 3])))
+    with ExitStack() as stalled:
+        with ExitStack() as away:
+            for node in faults.cluster.role("store"):
+                away.enter_context(faults.fault(node, "pause"))
+            jobs = list(done_without_store(faults, requests))
+            for node in struck:
+                stalled.enter_context(faults.fault(node, how))
+        faults.caller("calm").upload(large_recipe(faults.random, 5))  # so the store is back
+        tiles = [(faults.caller(None).look(job) or {}).get("tiles") for job in jobs]
+        began = faults.record.now()
+        for job in jobs:
+            faults.caller("stalled holders").read(job, whole=True)
+        took = faults.record.now() - began
+    for job in jobs:
+        faults.caller("calm").finish(job, archived=True)
+        faults.caller("calm").read(job, whole=True)
+    archived = [f"{each['archived']} of {each['total']}" for each in tiles if each]
+    return f"{how} {len(struck)} nodes, with {archived} tiles archived, read in {took:.1f} s"
+
+
 def lost_packs(trials):
     """A trial: the largest object of an archived result, which is a pack if that is sparse, goes or rots."""
     recipe, (_, token, client) = large_recipe(trials.random, 5000), trials.user()
