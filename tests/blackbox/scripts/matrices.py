@@ -84,7 +84,7 @@ class Matrices(Script):
         if self.chance(0.4):
             options["maf"] = 0.05
             used &= truth.common(calls[rows], 0.05)
-        draw = np.random.default_rng(seed)
+        draw = np.random.default_rng(seed + 1)  # with the genotypes' seed, groups would follow frequencies
         frequency, weights = truth.frequencies(calls[rows]), np.ones(markers)
         if self.chance(0.5):
             frequency = draw.integers(0, 65, markers) / 64
@@ -171,13 +171,14 @@ class Matrices(Script):
         loco = options["loco"] = self.chance(0.5)
         if self.chance(0.5):
             names = draw.choice(["coding", "intron", "rest"], len(used), p=[0.1, 0.3, 0.6])
+            names[~used & self.chance(0.5)] = "gone"  # a group that the filters empty gets no matrix
             options["partition"] = write_values(folder / "groups.txt", names, self.random)
         else:
             names, options["by_chr"] = (chromosomes + 1).astype(str), not loco
         prefix = "not" if loco else "chr" * ("by_chr" in options)
         for name in [name for name in ("loco", "by_chr") if not options.get(name, True)]:
             del options[name]
-        return {f"{prefix}{name}": used & ((names == name) != loco) for name in set(names)}
+        return {f"{prefix}{name}": used & ((names == name) != loco) for name in set(names[used])}
 
     def verify(self, job, folder, words, form, options, group):
         """`verify` gets only the files. It must pass the result, and find one entry that is off."""
