@@ -22,6 +22,7 @@ import obstore
 import psutil
 
 FIRST_GID = 61000
+ESTABLISHED = "01"  # a state in /proc/net/tcp
 TRUSTING = ("KINMUL_CA", "SSL_CERT_FILE")  # for kinmul's client and for httpx, and never for a node
 CLIENTS = 0  # the mark of a connection that no node opened
 
@@ -260,11 +261,9 @@ class Cluster:
 
     @staticmethod
     def busiest(nodes):
-        ports = [
-            each.laddr.port
-            for each in psutil.net_connections("tcp4")
-            if each.status == psutil.CONN_ESTABLISHED
-        ]
+        """The node with the most connections. psutil would take a minute to count them beside the load."""
+        rows = map(str.split, Path("/proc/net/tcp").read_text().splitlines()[1:])
+        ports = [int(row[1].partition(":")[2], 16) for row in rows if row[3] == ESTABLISHED]
         return max(nodes, key=lambda node: sum(port in node.ports for port in ports))
 
     def workers(self):
