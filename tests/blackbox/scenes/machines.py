@@ -44,7 +44,7 @@ def dead_machine(faults, number=None):
     return f"without {' '.join(node.name for node in dead)}, an upload after {took:.0f} s"
 
 
-def wide(faults, how="pause", then="pause", basis="grid"):
+def wide(faults, how="pause", then="pause", basis=None):
     """Under 16 x 16 of 300, one machine suffers `how`, and other workers `then`, 44 in all.
 
     They stay so until the table has been read. With "both", half of the single workers are killed.
@@ -55,7 +55,9 @@ def wide(faults, how="pause", then="pause", basis="grid"):
     a, b = (owed.upload(owed.recipe(samples, 4099)) for samples in (9000, 9100))
     node = pick.choice(faults.cluster.role("worker"))
     others = pick.sample(sorted(pids.keys() - set(node.workers)), SPARES - len(node.workers))
-    job, began = owed.submit(a, b, **WIDE, basis=basis, reuse=False), faults.record.now()
+    code = WIDE | ({"basis": basis} if basis else {})
+    job, began = owed.submit(a, b, **code, reuse=False), faults.record.now()
+    assert job, "the job was not accepted"
     until(lambda: (seen := owed.look(job)) and seen["state"] != "queued", DUE_S)
     with ExitStack() as struck:
         struck.enter_context(faults.fault(node, how))
