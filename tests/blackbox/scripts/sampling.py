@@ -6,6 +6,8 @@ import numpy as np
 import truth
 from scripts.script import Script, has_records
 
+WIDTHS = 40_009, 70_001  # beyond 81,000, a draw of nearly all markers does not fit this cluster's workers
+
 
 class Samples(Script):
     promise = 146
@@ -27,7 +29,7 @@ class Samples(Script):
 
     def play(self):
         pick = self.random
-        calls = self.people(pick.randint(200, 600), pick.choice([40_009, 100_003]))
+        calls = self.people(pick.randint(200, 600), pick.choice(WIDTHS))
         within, split = self.chance(0.6), len(calls) // 3
         parts = [calls] if within else [calls[::2][:split], calls[1::2]]
         upload = partial(self.client.upload, missing="pairwise")
