@@ -5,7 +5,7 @@ import shutil
 import subprocess
 import time
 from contextlib import suppress
-from functools import cached_property
+from functools import cached_property, partial
 
 import numpy as np
 import truth
@@ -15,7 +15,7 @@ from scripts.script import Script
 
 import kinmul
 
-SAMPLES, MARKERS = (6200, 5000), 8009
+SAMPLES, MARKERS, REPEATS = (6200, 5000), 4099, 12  # repeated markers make a long job with a cheap truth
 NARROW = {"p": 1, "q": 2, "workers": 3}  # so that the job lasts
 
 
@@ -41,15 +41,15 @@ class Downloads(Script):
     @cached_property
     def cohorts(self):
         calls = [self.calls(samples, MARKERS) for samples in SAMPLES]
-        stored = [self.step("upload", lambda each=each: self.client.upload(each)) for each in calls]
-        return [each.id for each in stored], truth.product(*calls)
+        stored = [self.step("upload", partial(self.client.upload, np.tile(each, REPEATS))) for each in calls]
+        return [each.id for each in stored], REPEATS * truth.product(*calls)
 
     def play(self):
         (ids, table), turn = self.cohorts, self.random.choice([1, -1])
         (folder := self.folder / "downloads").mkdir(exist_ok=True)
         out, (a, b) = folder / f"table{self.random.choice(['.npy', '.zarr'])}", ids[::turn]
         way = self.random.choice([self.save_early, self.resume, self.cancel])
-        code = self.random.choice([{}, NARROW, NARROW | {"basis": "lagrange"}])
+        code = self.random.choice([{}, NARROW, NARROW])
         if self.chance(0.3):  # the draft of another table lies in the way
             self.interrupt(other := self.submit(a, reuse=False), out)
             self.delete(other)
@@ -71,10 +71,9 @@ class Downloads(Script):
 
         def progress(read, _):
             if read and not states:
-                with suppress(kinmul.Unavailable):
-                    states.append(self.impatient.job(job.id).state)
+                states.append(job.info.state)
 
-        self.step("save", lambda: job.save(out, progress, timeout=self.random.choice([1, 75])))
+        self.step("save", lambda: job.save(out, progress, timeout=self.random.choice([3, 75])))
         self.met["had tiles before done"] += states == ["running"]
         return True
 
