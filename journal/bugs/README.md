@@ -9,13 +9,13 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | --- | --- | --- |
 | N2693 | [A matrix's frequencies and weights count against no quota](N2693-marker-lists-escape-the-quota.md) | a testing model |
 | N2694 | [With far more samples than markers, rounding takes an eigenvalue below rrBLUP's limit](N2694-rounding-can-make-a-matrix-of-few-markers-indefinite.md) | a testing model |
-| N2660 | [A refusal of `--screen sampled` for lack of memory does not name the screen](N2660-a-refused-sampled-screen-does-not-name-the-screen.md) | a testing model |
 | N1424 | [One stalled worker can make a job of a fraction of a second take half as long again](N1424-a-stall-costs-a-short-job-over-a-quarter.md) | a reviewing model |
 
 ## Settled
 
 | | bug | found by |
 | --- | --- | --- |
+| N2660 | [A refusal of `--screen sampled` for lack of memory does not name the screen](N2660-a-refused-sampled-screen-does-not-name-the-screen.md) | a testing model |
 | R2540 | [A miscomputing worker was once not quarantined](R2540-a-miscomputing-worker-was-not-quarantined-once.md) | the suite |
 | R2600 | [First reads hold their user's turns while the witnesses are away](R2600-first-reads-hold-their-users-turns-while-witnesses-are-away.md) | the suite |
 | N2690 | [On conda-forge's Python, workers cannot send each other large replies](N2690-large-jobs-hang-on-conda-forges-python.md) | a testing model |
