@@ -70,18 +70,22 @@ def link_rates(hosts: Sequence[str]) -> dict[str, float]:
     return {"link_out": _rate(send, STREAMS), "link_in": _rate(take, STREAMS)}
 
 
-def disk_rate(folder: Path) -> float:
-    """Returns the bytes a second that eight threads write and sync."""
+def disk_rate(folder: Path, size: float) -> float:
+    """Returns the bytes a second with which eight threads write and sync so many bytes.
 
-    def write(thread: int, until: float) -> int:
+    A virtual disk may take its first gigabytes several times as fast as the rest, so the size matters.
+    """
+
+    def write(thread: int) -> int:
         with open(Path(scratch, str(thread)), "wb", buffering=0) as file:
-            while time.monotonic() < until:
+            while file.tell() < size / 8:
                 file.writelines([_BLOCK] * 32)
                 os.fdatasync(file.fileno())
             return file.tell()
 
-    with tempfile.TemporaryDirectory(dir=folder) as scratch:
-        return _rate(write, 8)
+    with tempfile.TemporaryDirectory(dir=folder) as scratch, ThreadPoolExecutor(8) as threads:
+        began = time.monotonic()
+        return sum(threads.map(write, range(8))) / (time.monotonic() - began)
 
 
 def kernel_rate() -> float:
@@ -155,6 +159,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m benchmarks.machine_log", description=__doc__)
     parser.add_argument("log", type=Path, help="named machine.jsonl, in a folder for this machine")
     parser.add_argument("--every", type=float, default=0.25, help="seconds between lines")
+    parser.add_argument("--disk-bytes", type=float, default=1e8, help="on the client, the answer's size")
     asked, roles = parser.parse_args(), Roles()
     socketserver.ThreadingTCPServer.allow_reuse_address = socketserver.ThreadingTCPServer.daemon_threads = (
         True
@@ -162,7 +167,7 @@ def main() -> None:
     socketserver.ThreadingTCPServer.request_queue_size = 4 * STREAMS
     server = socketserver.ThreadingTCPServer(("", PORT), _Zeros)
     threading.Thread(target=server.serve_forever, daemon=True).start()
-    limits = {"cores": CORES, "kernel": kernel_rate(), "disk": disk_rate(asked.log.parent)}
+    limits = {"cores": CORES, "kernel": kernel_rate(), "disk": disk_rate(asked.log.parent, asked.disk_bytes)}
     with asked.log.open("w", buffering=1) as log:
         print(json.dumps(limits), file=log)
         while True:

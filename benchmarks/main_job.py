@@ -115,7 +115,6 @@ def measure(name: str, asked: argparse.Namespace) -> bool:
         return True
     os.sync()
     limits = machine_log.link_rates(asked.hosts.split(",")) if asked.hosts else {}
-    limits["disk"] = machine_log.disk_rate(asked.folder)
     time.sleep(max(0, asked.start_at - time.time()))
     run, requests = timed(case, asked.folder)
     with case.answer.open("rb") as file:

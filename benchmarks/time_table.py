@@ -94,7 +94,7 @@ def endings(run: Record) -> dict[str, tuple[float, dict[str, float]]]:
     }
 
 
-def least_seconds(run: Record, pool: Sequence[Machine]) -> dict[str, float]:
+def least_seconds(run: Record, pool: Sequence[Machine], client: Machine) -> dict[str, float]:
     """A screened job leaves out most multiply-adds, so its products' own CPU stands in for them."""
     job, limits = run["job"], run["limits"]
     if job["reducer"] == "table":
@@ -105,7 +105,7 @@ def least_seconds(run: Record, pool: Sequence[Machine]) -> dict[str, float]:
         "link out": run["packed_bytes"] / limits.get("link_out", np.inf),
         "kernel": kernel_s,
         "link in": job["table_bytes"] / limits.get("link_in", np.inf),
-        "disk": run["answer_bytes"] / limits["disk"],
+        "disk": run["answer_bytes"] / client.limits["disk"],
     }
 
 
@@ -140,7 +140,7 @@ def report(run: Record, machines: dict[str, Machine], small: Sequence[Record]) -
     zero, whole, job = run["began"], run["ended"] - run["began"], run["job"]
     pool = [each for each in machines.values() if "worker" in each.roles]
     clients = [each for each in machines.values() if "client" in each.roles]
-    least = least_seconds(run, pool)
+    least = least_seconds(run, pool, clients[0])
     limit = least["link out"] + max(least["kernel"], least["link in"], least["disk"])
     print(f"### {run['case']} {run['label']}: {whole:.1f} s, {'right' if run['right'] else 'WRONG'}\n")
     print(
