@@ -9,6 +9,7 @@ from pathlib import Path
 import httpx
 import pytest
 
+from kinmul.bundled.ceph import rules
 from kinmul.config import MIB
 from kinmul.errors import Refused
 from kinmul.ledger import Ledger
@@ -81,6 +82,21 @@ async def test_replicas_refuse_once_one_of_them_is_full(tmp_path: Path) -> None:
 
         await until(took_ten)
         assert await unreadable(store, kept) == []
+
+
+async def test_writes_are_spared_an_exact_count_only_while_the_quota_is_far(tmp_path: Path) -> None:
+    with Stores.of(tmp_path, 3, f"store.capacity_bytes={3 * rules.AMPLE_BYTES + 40 * MIB}") as stores:
+
+        def cached_for() -> set[str]:
+            asking = "daemon", "run/gateway.socket", "config", "get", "rgw_bucket_quota_ttl"
+            return {json.loads(stores.ceph(name, *asking))[asking[-1]] for name in stores.names}
+
+        store = Store(stores.config)
+        wait_until(lambda: cached_for() == {"1"}, "the gateways to cache the count")
+        await fill(store, "spare", 80, MIB)
+        wait_until(lambda: cached_for() == {"0"}, "the gateways to count exactly")
+        await store.delete_prefix("tables/spare/")
+        wait_until(lambda: cached_for() == {"1"}, "the gateways to cache the count again")
 
 
 async def test_a_lost_nodes_copies_are_made_again_only_once_they_fit(tmp_path: Path) -> None:

@@ -115,6 +115,17 @@ def test_the_node_that_fills_first_decides_the_room() -> None:
     assert rules.room(reports | {A: replace(reports[A], groups=groups)}) == (1000, 800, 32 * 100)
 
 
+def test_room_is_ample_only_if_the_nodes_that_are_away_have_it_too_and_all_groups_are_counted() -> None:
+    def is_ample(states: str, when_whole: int) -> bool:
+        reports = {A: running(all_groups(states, (0, 1))), B: running()}
+        sized = {node: replace(each, capacity_bytes=1 << 40) for node, each in reports.items()}
+        return rules.has_ample_room(sized, when_whole)
+
+    assert is_ample("active+undersized", 1 << 40)
+    assert not is_ample("active+undersized", 2 * rules.AMPLE_BYTES)
+    assert not is_ample("active+undersized", 0) and not is_ample("peering", 1 << 40)
+
+
 def test_the_node_that_has_gone_longest_without_erasing_goes_first() -> None:
     reports = {node: replace(running(), unerased_s=age) for node, age in ((A, 25), (B, 70), (C, 12))}
     assert [rules.has_waited_longest(node, reports) for node in (A, B, C)] == [False, True, False]

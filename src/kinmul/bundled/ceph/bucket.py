@@ -14,6 +14,7 @@ import httpx
 
 from kinmul.bundled.ceph import librados, placement, rules
 from kinmul.bundled.ceph.programs import COMMAND_S, COPIES, RUN, Ceph, CommandFailed, number, secret
+from kinmul.bundled.ceph.reports import configure_gateway
 from kinmul.config import Config, Node
 from kinmul.net import tls
 from kinmul.supervision.children import Child, Children
@@ -123,6 +124,24 @@ class Quota(_Setting):
 
     def follow(self, size: int) -> None:
         self._follow(size, _setting_quota(self._config, size), QUOTA_STEP)
+
+
+class QuotaCache:
+    """Lets this node's gateway go by a count of the bucket's bytes that is up to a second old.
+
+    For an exact count, each write reads all shards of the index three times, and waits there behind all other
+    writes. So the count is exact only near the quota. journal/the-dense-table-on-a-pool.md has the figures.
+    """
+
+    def __init__(self, ceph: Ceph) -> None:
+        self._ceph = ceph
+        self._confirmed: tuple[float, bool] | None = None  # the gateway's start, and whether it caches
+
+    def follow(self, has_ample_room: bool) -> None:
+        wanted = self._ceph.started_at("gateway"), has_ample_room
+        if wanted != self._confirmed:
+            is_set = configure_gateway("rgw_bucket_quota_ttl", int(has_ample_room))
+            self._confirmed = wanted if is_set else None
 
 
 class Remembering(_Setting):

@@ -95,6 +95,7 @@ class Supervisor:
         self._waiting_for = "a first look at the other nodes"
         self._erasing, self._next_erasure = False, 0.0
         self._quota = bucket.Quota(config, self._ceph, children)
+        self._quota_cache = bucket.QuotaCache(self._ceph)
         self._key = bucket.UserKey(config, self._ceph, children)
         self._remembering = bucket.Remembering(self._ceph, children)
         self._refilling = bucket.Refilling(config, self._ceph, children)
@@ -268,6 +269,7 @@ class Supervisor:
             self._show_ready(clean and self._gateway_listens())
             if rules.all_groups_are("clean", seen):
                 self._disk.record_room(rules.room(seen)[1])
+            self._quota_cache.follow(rules.has_ample_room(seen, self._disk.room_when_whole))
             if seen[self._node].leads:
                 self._lead(seen)
             else:

@@ -106,7 +106,7 @@ _SETTINGS: dict[str, object] = {
     "rgw_cache_enabled": False,
     "rgw_cache_expiry_interval": 3,
     "rgw_num_control_oids": 1,
-    "rgw_bucket_quota_ttl": 0,  # or for so long a gateway would not count what the others store
+    "rgw_bucket_quota_ttl": 0,  # exact, until `bucket.QuotaCache` has seen that there is ample room
     "rgw_dynamic_resharding": False,  # it blocks writes
     "rgw_enable_lc_threads": False,
     "rgw_enable_quota_threads": False,
@@ -190,6 +190,9 @@ class Ceph:
 
     def has_started(self, part: str) -> bool:
         return part in self._running
+
+    def started_at(self, part: str) -> float:
+        return self._running[part][1]
 
     def stop(self, part: str) -> None:
         self._children.stop(self._running.pop(part)[0])

@@ -109,6 +109,11 @@ def waiting_requests(longer_than_s: float) -> int:
     return sum(each["age"] > longer_than_s for each in _ask("gateway", "objecter_requests").get("ops", []))
 
 
+def configure_gateway(setting: str, value: int) -> bool:
+    """Changes a setting of this node's gateway until it is restarted. Returns whether it has confirmed."""
+    return "success" in _ask("gateway", "config set", var=setting, val=[str(value)])
+
+
 def _group(name: str) -> Group | None:
     if "state" not in (group := _ask("osd", "pg", cmd="query", pgid=name)):
         return None
@@ -118,7 +123,7 @@ def _group(name: str) -> Group | None:
     return Group(name, states, group["epoch"], tuple(group["acting"]), *counts, tuple(group["up"]))
 
 
-def _ask(part: str, command: str, **arguments: str) -> Any:
+def _ask(part: str, command: str, **arguments: object) -> Any:
     """What `ceph daemon` would print, without the half second that it takes to start; or nothing."""
     with contextlib.suppress(OSError, ValueError), socket.socket(socket.AF_UNIX) as daemon:
         daemon.settimeout(ANSWER_S)

@@ -7,10 +7,11 @@ from itertools import zip_longest
 from kinmul.bundled.ceph import placement
 from kinmul.bundled.ceph.programs import COPIES, FEWEST_COPIES, MONITORS, has_monitor, number
 from kinmul.bundled.ceph.reports import Group, Report
-from kinmul.config import Node
+from kinmul.config import MIB, Node
 
 # Of the last `WATCHED_S`, for how long a node's small writes to its disk were waiting.
 WATCHED_S, HUNG_AFTER_S, SLOW_AFTER_S = 10, 5, 2.5
+AMPLE_BYTES = 512 * MIB  # of room for each node. In three copies, that is seconds of a disk's writing
 
 IN_DOUBT = "because its own disk may be an old copy"
 
@@ -225,6 +226,14 @@ def room(reports: Reports) -> tuple[int, int, int]:
         int(min(report.capacity_bytes / share for report, share in shares)),
         sum(group.stored_bytes for group in data),
     )
+
+
+def has_ample_room(reports: Reports, room_when_whole: int) -> bool:
+    """Whether the store is far from its quota, which also leaves room on the nodes that are away."""
+    if not all_groups_are("active", reports):
+        return False
+    _, quota, stored = room(reports)
+    return min(quota, room_when_whole) - stored > AMPLE_BYTES * len(reports)
 
 
 def may_move_copies(reports: Reports) -> bool:
