@@ -102,7 +102,7 @@ def _moments(counts: NDArray[np.signedinteger], lists: Lists) -> list[NDArray[np
 
 
 def variances(counts: NDArray[np.signedinteger], lists: Lists) -> NDArray[np.float64]:
-    """Each marker's 2p(1 − p), or NaN if it has no frequency."""
+    """Returns each marker's 2p(1 − p), or NaN if it has no frequency."""
     called, _, divisors = _moments(counts, lists)
     return np.asarray(divisors / np.where(called > 0, called, np.nan) ** 2)
 
@@ -173,7 +173,7 @@ class GrmReducer(Reducer, frozen=True, tag="grm"):
         return counted if lists.weights is None else counted & (lists.weights > 0)
 
     def terms(self, counts: Counts, lists: Lists = NO_LISTS) -> RealTerms:
-        """Without their weights."""
+        """Returns every marker's terms, without their weights."""
         if not _moments(counts, lists)[2].any():
             raise Refused("bad-input", "no marker has two alleles, so there is nothing to scale by")
         return self.terms_of_some(counts, self.variance(counts, lists), lists._replace(weights=None))
@@ -190,7 +190,7 @@ class GrmReducer(Reducer, frozen=True, tag="grm"):
     def terms_of_some(
         self, counts: Counts, variance: float, lists: Lists = NO_LISTS, weight_bits: int = 0
     ) -> RealTerms:
-        """Of the markers with these counts and lists, given the whole cohort's `variance`."""
+        """Returns the terms of markers with these counts and lists, given the whole cohort's `variance`."""
         called, copies, divisors = _moments(counts, lists)
         # All calls at a marker with one allele equal its mean, so its other terms are never needed.
         # That is not so if the frequency is given.
@@ -282,7 +282,10 @@ class GrmReducer(Reducer, frozen=True, tag="grm"):
             yield Divisor(int(own.sum()), math.fsum(weights[own]), variance)
 
     def screen(self, counts: Counts, lists: Lists = NO_LISTS) -> grm_screen.Screen:
-        """It also serves `at_mean`, by which a positive entry is at most the mean over the pair's calls."""
+        """Prepares the screen of a sparse matrix.
+
+        It also serves `at_mean`, by which a positive entry is at most the mean over the pair's calls.
+        """
         return grm_screen.prepare(
             self.terms(counts, lists), counts, self.minimum or 0, skip_zeros=self.method == "gcta"
         )
@@ -293,7 +296,9 @@ class GrmReducer(Reducer, frozen=True, tag="grm"):
         return [(CALLED, CALLED)] if has_missing and not self.at_mean else []
 
     def reduce(self, tile: ExactTile) -> NDArray[np.float64] | NDArray[np.void]:
-        """Without a minimum, a stack of each matrix's entries and, if they differ, their numbers of markers.
+        """Turns a tile's exact products into what is stored.
+
+        Without a minimum, a stack of each matrix's entries and, if they differ, their numbers of markers.
 
         With one, RELATIONSHIP records of the diagonal and of the entries that reach it.
         """

@@ -82,7 +82,10 @@ class Intake:
 
 
 def _examine_all(upload: Upload, run: Sequence[Sent]) -> list[_Examined]:
-    """Once a chunk has turned out not to be worth compressing, the rest of its run are not tried."""
+    """Examines each chunk of a run.
+
+    Once a chunk has turned out not to be worth compressing, the rest of its run are not tried.
+    """
     examined, compresses = list[_Examined](), True
     for sent in run:
         size = chunks.chunk_bytes(upload.samples, upload.markers, sent.chunk)

@@ -260,7 +260,10 @@ class Pca(Analysis, frozen=True, tag="pca"):
     def _require_shared_markers(
         self, genotypes: Genotypes, calls: NDArray[np.int64], trains: NDArray[np.bool_]
     ) -> Steps[None]:
-        """Its steps take the memory that the search will need later, at 40 bytes for each number."""
+        """Fails the job if two training samples share no called marker.
+
+        Its steps take the memory that the search will need later, at 40 bytes for each number.
+        """
         samples, markers = genotypes.samples, genotypes.markers
         width = self.working_bytes(samples, markers) // (40 * (samples + markers))
         yield from shared_markers.require_for_training(calls, markers, trains, width)

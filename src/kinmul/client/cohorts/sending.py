@@ -59,7 +59,7 @@ class Sender:
         self._put(Part(chunk, data, digest))
 
     def put_run(self, run: Sequence[Part]) -> None:
-        """As `put`, for chunks of one `BATCH`, in one request if that is possible."""
+        """Sends chunks of one `BATCH`, in one request if that is possible."""
         if run[1:] and self.takes_runs:
             try:
                 return self._put(*run)
@@ -133,7 +133,7 @@ class Sender:
         self._part = PART if self.is_slow else chunks.CHUNK_BYTES
 
     def _batch_of(self, chunk: int) -> list[list[str]]:
-        """For each chunk of its batch, a URL at each gateway."""
+        """Returns, for each chunk of its batch, a URL at each gateway."""
         batch, earlier = chunk // BATCH, self._unsigned_because
         if not (signed := self._signed.get(batch)):
             with self._signing:
@@ -180,7 +180,10 @@ def _exchange(
     is_closed: Callable[[], bool],
     further: Sequence[tuple[str, Part]],
 ) -> tuple[int, str]:
-    """`further` are the other chunks of a run, each with its URL."""
+    """Sends one PUT, and returns its status and text.
+
+    `further` are the other chunks of a run, each with its URL.
+    """
     bodies = [data, *(each.data for _, each in further)]
 
     def parts() -> Iterator[Any]:

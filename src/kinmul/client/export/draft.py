@@ -110,7 +110,10 @@ class Draft:
         return self._blocks
 
     def _fetch_early(self, blocks: Blocks) -> Steps:
-        """Whatever the service refuses or fails at is left for later. The job's report tells of the cause."""
+        """Fills the draft with the checked tiles of a running job.
+
+        Whatever the service refuses or fails at is left for later. The job's report tells of the cause.
+        """
         download = EarlyDownload(self._service, blocks.tiling.outline, self._name)
 
         def fetch(numbers: Sequence[int]) -> Iterator[tuple[int, bytes]]:

@@ -43,7 +43,7 @@ def of_pairs(
     columns: Callable[[NDArray[Any]], Sequence[Column]],
     folder: Path | None,
 ) -> Iterator[tuple[int, bytes]]:
-    """As `of_records`, in order and after the IDs of each record's "row" and "column".
+    """Yields the lines of `of_records`, sorted, and each after the IDs of each record's "row" and "column".
 
     No other IDs are fetched. `folder` is that of `sorting.ordered`.
     """

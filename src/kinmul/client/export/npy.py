@@ -182,7 +182,9 @@ class _BufferedBands:
         self._await_writing()
 
     def close(self) -> None:
-        """Also after an interruption, so that the tiles of the open bands need not be fetched again."""
+        """Writes the open bands and closes the file, also after an interruption, so that their tiles need not
+        be fetched again.
+        """
         with suppress(OSError):
             self.flush()
         self._disk.shutdown()
@@ -295,7 +297,10 @@ def _advise(memory: NDArray[np.uint8], advice: int) -> bool:
 
 
 def _allocate(descriptor: int, part: range) -> None:
-    """Without this, a disk that fills up under a mapped file would kill the process by SIGBUS."""
+    """Reserves this part of the file on the disk.
+
+    Without this, a disk that fills up under a mapped file would kill the process by SIGBUS.
+    """
     if hasattr(os, "posix_fallocate"):
         os.posix_fallocate(descriptor, part.start, len(part))
 

@@ -49,7 +49,7 @@ def parts(segments: Iterable[bytes]) -> Iterator[Part]:
 
 
 def lists(part: Part, *dtypes: np.dtype[np.void]) -> list[NDArray[np.void]]:
-    """As `storage.expand_lists`, with all of a part's records of a kind in one array."""
+    """Expands a part's tiles, and returns one array for each kind of record."""
     if part.shares > 1:
         return list(_share(part, dtypes))
     found = [storage.lists_in(tile, *dtypes) for tile in part.tiles if len(tile) > _FEW_RECORDS_BYTES]

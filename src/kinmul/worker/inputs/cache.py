@@ -123,7 +123,9 @@ class DiskCache:
             self._files.put(entry.name, entry.stat().st_size, entry.stat().st_size, entry.stat().st_mtime)
 
     def expire(self, age_s: float) -> None:
-        """Also counts the shares anew, since neighbours may have dropped or taken over some files."""
+        """Drops old files, and counts the shares anew, since neighbours may have dropped or taken over some
+        files.
+        """
         self._files.expire(age_s)
         names = self._files.keys()
         for name in random.sample(names, min(len(names), RECOUNTED_FILES)):

@@ -272,7 +272,10 @@ class Inputs:
         return checksums
 
     def _note(self, digest: str, width: int, checksums: marker_spans.Checksums) -> None:
-        """From now on the chunk is read from the disk, so it need not take up memory."""
+        """Remembers a chunk's checksums.
+
+        From now on the chunk is read from the disk, so it need not take up memory.
+        """
         self._checksums.put((digest, width), checksums, checksums.nbytes + 500)
         if self._disk.holds(digest) or self._disk.holds(stored_name(digest)):
             self.memory.discard(digest)

@@ -72,7 +72,10 @@ async def margins(context: JobContext, side: int, span: range, effort: Effort) -
 
 
 async def _gathered(context: JobContext, side: int, span: range, effort: Effort) -> Rows:
-    """They are kept like a chunk, under a name that no other job has. Freivalds' test would show any rot."""
+    """Returns these samples' rows at the sampled markers.
+
+    They are kept like a chunk, under a name that no other job has. Freivalds' test would show any rot.
+    """
     plan, equipment, table = context.plan, context.equipment, await drawn(context, effort)
     cohort, memory = (plan.a, plan.b)[side], equipment.inputs.memory
     if not (real := range(cohort.samples)[span.start : span.stop]):
@@ -96,7 +99,7 @@ def _name(context: JobContext, side: int, span: range) -> str:
 async def _by_spans(
     context: JobContext, side: int, span: range, effort: Effort
 ) -> AsyncIterator[tuple[range, Rows]]:
-    """Each of the plan's spans of markers, with these samples' rows there."""
+    """Yields each of the plan's spans of markers, with these samples' rows there."""
     source, equipment = (await context.sides())[side], context.equipment
     indices, threads = source.chunks_of([span]), equipment.tile_threads
     for markers in context.plan.marker_spans:

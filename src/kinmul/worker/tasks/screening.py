@@ -101,7 +101,7 @@ async def _count(
     threads: Threads,
     effort: Effort,
 ) -> NDArray[np.integer]:
-    """Each pair with its counts."""
+    """Returns each pair with its counts."""
     plan, width = context.plan, 5 if count is count_pairs else 1
     if not len(pairs):
         return np.empty((0, 2 + width), np.int32)

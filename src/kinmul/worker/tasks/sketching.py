@@ -287,7 +287,10 @@ async def recount(
 async def recount_sampled(
     context: JobContext, tile: int, entries: NDArray[np.signedinteger] | Searched, effort: Effort
 ) -> NDArray[np.integer]:
-    """As `recount`, from a sampled product that has passed. Of a table, a pair's only count is its entry."""
+    """Recounts the surviving pairs of a sampled product that has passed.
+
+    Of a table, a pair's only count is its entry.
+    """
     plan = context.plan
     [product] = await required(context, effort, range(plan.markers))
     bands = _bands(*await _tile_sketches(context, tile, product, effort))
