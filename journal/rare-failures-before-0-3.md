@@ -22,3 +22,21 @@ And time the steps of a run that passes: [R2600](bugs/R2600-first-reads-hold-the
 | the same, nodes that hear of no map | Nearly. It turned from showing a loss to showing none, so nothing showed that this variant of the model can find one. | It must also find the loss if one stamp were enough. |
 | N1132's two expected failures | Nearly. They could not see the fix, and their replacements do. But the one on a real ledger called `fairness.rank` itself, and left out the running job. So no test saw what admission passes on. | It now goes through admission, beside a running job. |
 | N1138's expected failure | It is no replacement, and does not claim to be. The bug became a stated limit, and the new test shows that the wait remains and how it ends. | Nothing. |
+
+## What was repeated
+
+All of these passed, on a machine of 32 cores whose load was mostly between 30 and 90. So few runs exclude only common failures.
+
+| tests | runs |
+| --- | --- |
+| the mended test of blame | 11, of which 3 on two cores |
+| the tests without a cluster in 13 files, among them the link's queue, the stamps and the client's transport | 8, four at a time on two cores |
+| `test_power_cut.py` | 2 |
+| `test_whole_machines.py`, `test_four_nodes.py` | 1 each |
+| `test_all_but_one.py`, four go on | 3 |
+| `test_permits.py` | 2, on two cores |
+
+The other tests of drills either hold the honest workers already, or submit jobs until the culprit is met. Of those, `test_drills.py` needed at most 3 of its 31 jobs, and `test_misreading.py` at most 7 of its 40.
+`test_parity.py` would hang if a slow machine made parity seem not to pay. By the formula its tiles are far too small for that.
+
+**Not closed.** A ledger's primary that stalls for 1.5 s by itself, or a store node for 3 s, still changes what those tests have set up. Only the pauses that the tests themselves cause are dealt with.
