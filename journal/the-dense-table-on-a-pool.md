@@ -14,8 +14,8 @@ We put a client with eight cores behind a link of 400 MB/s and a round trip of 2
 in flight throughout.** A second run had 337 MB/s, since it was given only half of the streams for its first seconds: a coordinator counts a download for 6 s after its end.
 Two traces from the pool also had 13 to 16 requests in flight in nearly every second, at 263 and 166 MB/s. So the guess was wrong. There are two other causes.
 
-**The client's disk is much slower than we had measured.** The benchmark tries it briefly, and got 1.9 to 2.2 GB/s. But `dd` needed 29.5 s for the table's 14.4 GB on one client, and 23 s or a little more on another.
-There it wrote 8.6 GB in 5 s, and then about 300 MB/s. So **the limit on those machines is 26 to 32 s, and not 13 to 19.** The earlier limits used the same brief trial. That probably also explains the run of 117 s, whose disk was busy at 144 MB/s.
+**The client's disk is much slower than we had measured.** The benchmark tries it briefly, and got 1.9 to 2.2 GB/s. But `dd` needed 29.5 s for the table's 14.4 GB on one client, and 24 s on another.
+There it wrote 8.6 GB in 5 s, and then about 300 MB/s. So **the limit on those two machines is 27 to 32 s, and not 13 to 19.** A third client needed only 15 s. The earlier limits used the same brief trial. That probably also explains the run of 117 s, whose disk was busy at 144 MB/s.
 
 **One thread at a time decrypts, and that thread is saturated.** Its lock was held for 80 to 100% of the time at 260 to 470 MB/s, also with nothing written to the disk.
 The whole process then used less than one core. Python gives up the interpreter's lock for each TLS record of 16 kB, and we believe that getting it back is what takes the time. These figures are from our machine. The pool's traces fit them, but the lock was not timed there.
@@ -99,7 +99,7 @@ We did not find out why. Twice the window did not help (3.7 s against 2.6 and 3.
 
 | aim | measured | the distance, and its cause |
 | --- | --- | --- |
-| the pool's dense table in 1.3 times its limit | 57.5, 58.7 and 63.1 s on the quarter pool, none with tiles fetched ahead | About twice the 26 to 32 s that link and disk need. The disk can start only when bands are whole, which is 19 to 35 s after the first byte. The client then reads at 160 to 265 MB/s. |
+| the pool's dense table in 1.3 times its limit | 57.5, 58.7 and 63.1 s on the quarter pool, none with tiles fetched ahead | About twice the 27 to 32 s that link and disk need on the slower clients. The disk can start only when bands are whole, which is 19 to 35 s after the first byte. The client then reads at 160 to 265 MB/s. |
 | 40,000² in memory in 9 s | not timed again on Zen 5; it was 10.2 to 13.6 s | On AVX2 it took 19.0 s at best, as 2.6 + 15.8 + 0.2 and the start. The download is hidden, and the job alone takes 14.2 s on a quiet host. The upload precedes it, and the client takes 1 to 3.5 of the job's cores. Neither change here touches this case. |
 | 16,000² at 5 times numpy | not timed in turn | One run on our machine took 4.1 s: 0.5 to start, 0.9 for the upload, 1.9 for the job and 0.8 after it. The first tiles came only as the job ended, so there is nothing to overlap. |
 | 12 CPU-seconds a gigabyte | 19 to 25 | 1.6 to 2 times the aim; see above. |
