@@ -10,13 +10,14 @@ from kinmul.analyses.sampling import Sampling
 from kinmul.data.chunks import row_bytes
 from kinmul.planning import planner
 from kinmul.planning.plan import Request
+from kinmul.protocol.tasks import Check
 from tests.scheduling.examples import cohort, pool
 from tests.scheduling.fetching import Fetching
 
 
-def related_pairs(a, b, workers, bytes_s):
+def related_pairs(a, b, workers, bytes_s, per_machine=1):
     """On eight-core machines like those of journal/where-the-time-goes.md."""
-    views = [replace(each, rate=8 * 7e11) for each in pool(workers, 8, memory_bytes=16 << 30)]
+    views = [replace(each, rate=8 * 7e11) for each in pool(workers, 8, per_machine, memory_bytes=16 << 30)]
     sampling = Sampling(bits=90, lam=1, mu=1, lines=(), share=0.25)
     request = Request(a=a, b=b, reducer=KinshipReducer(0.0442, within=a is b), sampling=sampling)
     return Fetching(planner.plan(request, views), views, bytes_s)
@@ -43,3 +44,11 @@ def test_slow_members_cost_little_more_than_their_share_whichever_squad_they_are
     for point in points:
         world.groups[0][point].slowness = 3
     assert world.run() < 1.2 * healthy_s * 6 / (6 - len(points) * 2 / 3)
+
+
+def test_on_one_machine_the_least_busy_worker_checks_whatever_its_squad():
+    everyone = people(100_000)
+    world = related_pairs(everyone, everyone, 6, math.inf, per_machine=6)
+    world.run()
+    points = [world.plan.point_of(check.tile) for check in world.begun(Check, world.groups[0][:1])]
+    assert sum(point >= 2 for point in points) > len(points) / 10

@@ -85,6 +85,8 @@ class JobScheduler:
         self._rounds_for_bands = (
             NEW_TILES * costs.new_bands_s(plan, costs.Capacity.of(live)) / timing.product_s
         )
+        fetches_rows = len({worker.machine for worker in live}) > 1  # one machine's workers share a cache
+        state.keeps_to_squads = bool(plan.sampling) and plan.systematic and fetches_rows
         state.all_check = costs.outruns_spares(plan, timing)
         state.with_parity = plan.systematic and costs.parity_pays(plan, timing, typical.threads)
         self._lateness = Lateness(state, 2 * timing.product_s, 2 * timing.check_s, 2 * timing.first_fetch_s)

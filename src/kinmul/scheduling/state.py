@@ -286,8 +286,7 @@ class JobState:
         self.stripes_left = self.tiles_left = 0  # of the plan's
         self.spare_slowness = 1.0  # how many times as long a grid's spare takes for a product
         self.all_check = False  # the spares could not check all that the grid makes
-        # A sampled job multiplies so little for each row that fetching rows takes longer than multiplying.
-        self.keeps_to_squads = bool(plan.sampling) and plan.systematic
+        self.keeps_to_squads = False  # fetching its rows takes longer than multiplying them
         self.with_parity = True  # for a grid's last wave. Without, a late tile is only repeated
         self.topology = Topology()
         self.several_racks = False  # that have live workers, and some of which were named
