@@ -30,7 +30,7 @@ The model was made before the next run on real machines. For 100,000 people on 2
 
 ## What we changed
 
-**Squads.** In a sampled job, the members that have the same block form a squad: two workers of the grid and one spare. They check each other, and the spare helps the other squad only if that is twice as far behind.
+**Squads.** In a sampled job on several machines, the members that have the same block form a squad: two workers of the grid and one spare. They check each other, and the spare helps the other squad only if that is twice as far behind.
 The squads divide the longer side of the region. So a worker needs three quarters of a square region's rows, and two thirds where one side is twice as long. This is only an order of preference among workers
 that may check the tile. A late, failing or full member is passed over as before, and the rule of [who may check](who-may-check.md) is untouched.
 
@@ -57,10 +57,15 @@ Now chunks still wait in memory if that has more room than the disk cache, and t
 | after | 28.9 s | 56 GB | 81 MB/s | 1,522 s |
 
 The upload, which neither change touches, was also quicker in the second run (36 s against 51). So the machines may have flattered it.
-On a second set of machines, the new version took 36.3 s and received 54 GB, with no run of the old one beside it. **The fall in bytes is sure, and the gain in seconds is not yet.** The million was not run again for this entry.
+On a second set of machines, the new version took 36.3 s and received 54 GB, and on a third 42.4 s and 51 GB, while the host took 17% of the cores. Neither had a run of the old one beside it.
+With a rack lost, the third set took 46.8 s. **The fall in bytes is sure, and the gain in seconds is not yet.** The million was not run again for this entry.
 
 **What it costs.** Jobs that are not sampled are scheduled exactly as before. With rows that cost nothing, we played sampled jobs on 4, 6, 7, 8 and 24 workers, healthy and with a slow worker, a dead one or a lost rack.
 Their times moved by −5% to +8%. The worst cases were a lone slow worker in a job of one or two seconds. The fault simulator draws no sampled plans, so we ran 3,000 of its seeds once with squads in every grid. All passed.
+
+**On one machine, squads were slower, and the model had not shown it.** We had expected a small gain, since each worker prepares fewer bands. From a bed to the .kin0, 100,000 people of three ancestries took 84.5, 76.8 and 91.5 s
+with both changes, and 77.4, 78.1 and 71.9 without, in turn. In the worst run the products took the same CPU, but the checks took 318 s against 202, and cores stood idle. We did not find the cause.
+The model charges a maker nothing for its checks, so it cannot show a squad that is overloaded by them. One machine now schedules as before, which we did not time again. **A pool with fast links may have the same loss. That was not measured.**
 
 ## What we tried and left out
 
