@@ -1,4 +1,4 @@
-"""Writes files of simulated common variants, with planted relatives."""
+"""Writes files of simulated genotypes, with planted relatives."""
 
 import secrets
 from concurrent.futures import ThreadPoolExecutor
@@ -11,13 +11,17 @@ from benchmarks.commands import CORES
 STEP = 256  # markers that are drawn at a time
 
 
-def write_bed(path: Path, samples: int, markers: int, missing: float = 0, drift: int = 0) -> None:
+def write_bed(
+    path: Path, samples: int, markers: int, missing: float = 0, drift: int = 0, *, rare: bool = False
+) -> None:
     """New people each time. Of every hundred, the first is a parent of the second.
 
     With `drift` they are of three populations, whose frequencies differ by up to so many 256ths.
+    With `rare` the frequencies are log-uniform from 1/256 to a half.
     """
     seed = secrets.randbits(64)
-    frequencies = (np.random.default_rng(0).uniform(0.05, 0.95, (markers, 1)) * 256).astype(np.uint8)
+    spread = np.random.default_rng(0).random((markers, 1))
+    frequencies = (128**spread if rare else (0.05 + 0.9 * spread) * 256).astype(np.uint8)
 
     def draw(first: int) -> bytes:
         rng, some = np.random.default_rng((seed, first)), frequencies[first : first + STEP]
