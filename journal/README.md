@@ -82,6 +82,7 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [Placing samples that lack markers](placing-samples.md)
 - [Markers without a loading](markers-without-a-loading.md)
 - [What `verify` takes on trust](what-verify-takes-on-trust.md)
+- [Markers that an ancestry lacks](markers-that-an-ancestry-lacks.md)
 
 ## Reading genotype files
 
@@ -114,6 +115,7 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [The draft: saving a table while its job runs](the-draft.md)
 - [The way of an entry](the-way-of-an-entry.md)
 - [Writing lists and matrices in bounded memory](writing-in-bounded-memory.md)
+- [The dense table on a pool: the read and the upload](the-dense-table-on-a-pool.md)
 
 ## Stored cohorts and sharing
 
@@ -142,6 +144,7 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [Placing jobs on unequal workers](placing-unequal-workers.md)
 - [Forecasts, the time left, and why a job is slow](forecasts-and-slow-jobs.md)
 - [Every scheduling policy has a test in simulated time](a-test-for-each-policy.md)
+- [Squads that share their rows](squads-that-share-their-rows.md)
 
 ## Many jobs and many users
 
@@ -254,6 +257,7 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [The promises at full strength](the-promises-at-full-strength.md)
 - [Checking after the fixes](checking-after-the-fixes.md)
 - [A second reading of the main job](a-second-reading-of-the-main-job.md)
+- [Checking version 0.3.0 from outside](checking-version-0.3-from-outside.md)
 
 ## The source and its tests
 
@@ -266,6 +270,9 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [A second reading of the tests that changed](a-second-reading-of-changed-tests.md)
 - [A review of segments, and of the tests that changed](review-of-segments-and-changed-tests.md)
 - [The tests that kept the second design from landing](landing-the-second-design.md)
+- [A first reading of the manual](a-first-reading-of-the-manual.md)
+- [Rare failures before 0.3.0, and a second reading of changed tests](rare-failures-before-0-3.md)
+- [What was deleted for 0.3.0, and what had to stay](what-was-deleted.md)
 
 ## Designs that were replaced
 

@@ -97,3 +97,15 @@ A model that had written none of these changes read every removed assertion, lim
 | `worker/test_limits.py` | Its bound on each worker's cache had become one on their sum. It is on each worker again, but the test now waits for it, and counts a shared file by its share. |
 | `ledger/test_precedents.py`, `store/test_seals.py` | Stricter: the served work is exact for any number of jobs, and the seals are tried on two sizes of store. |
 | `upgrade/test_new_plans.py`, `planning/test_sampled_plans.py` | This reader changed them itself, from protocol 18 to 19, and added the matrices that need 20. They have had no second reader. |
+
+## The last changes before 0.3.0
+
+A model that had written none of these read their diffs up to 22dabd5c.
+
+| test | verdict |
+| --- | --- |
+| `coordinator/test_blame.py` | As strict as before R2540: one job, and every assertion. The honest workers are held until the blame. |
+| `ops/postgres_ha/test_old_disks.py`, `store/test_all_but_one.py` | As strict. Only the taking of the old copy changed, and the faults and assertions are the same. |
+| `archive/test_waiting.py` | As strict. It now thaws the workers if it fails. |
+| `worker/test_limits.py` | Stricter than the bound on the sum. **Weaker than at 5be2bace in one way:** a cache may exceed its bound until its next count. |
+| `store/test_every_cut.py`, `ledger/test_precedents.py`, `upgrade/test_new_plans.py`, `planning/test_sampled_plans.py` | They add cases, or follow the oldest protocol from 18 to 19. |
