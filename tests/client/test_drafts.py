@@ -312,6 +312,16 @@ def test_tiles_from_another_compressor_are_resumed_too(path):
     assert not service.fetched
 
 
+def test_the_draft_of_a_larger_table_does_not_stop_a_running_jobs_download(path):
+    """N2661."""
+    Service().interrupt(path, 1)
+    service = Service(shape=(100, 300), seed=1)
+    with drafting(service, path) as draft:
+        service.commit(draft, without_a_whole_band(service))
+        service.complete(draft)
+    service.check(path)
+
+
 def test_the_draft_of_a_table_is_no_draft_of_its_transpose_though_their_tiles_are_the_same(path):
     table, turned = (Service(kind, (96, 96), tile=(32, 32)) for kind in ("plain", "transposed"))
     assert table.tiles == turned.tiles

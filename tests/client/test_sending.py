@@ -134,3 +134,18 @@ def test_an_upload_gives_up_its_further_streams_when_the_store_slows_down():
     upload.Uploader(None, open_source([[0]]), None)._for_each(sender, send, range(700))
     assert len(seen) == 700 and max(seen.values()) <= upload.FAST_STREAMS
     assert max(seen[number] for number in range(550, 700)) <= upload.STREAMS
+
+
+@pytest.mark.parametrize(
+    ("answer", "raised"),
+    [(Unavailable("nobody answers"), Unavailable), (Refused("not-found", "no"), Refused)],
+)
+def test_a_refusal_is_passed_on_only_if_the_upload_is_known_not_to_be_complete(monkeypatch, answer, raised):
+    """N2662. `Refused` promises that nothing was changed."""
+    refusal = Refused("bad-input", "it is complete, and takes no more chunks")
+    monkeypatch.setattr(upload.ids, "send", Mock(side_effect=refusal))
+    service = SimpleNamespace(call=Mock(side_effect=answer), change=Mock(side_effect=answer))
+    uploader = upload.Uploader(service, SimpleNamespace(spans=list), None)
+    with pytest.raises(raised) as error:
+        uploader.finish(SimpleNamespace(id="c-0"), SimpleNamespace(ids=None), None)
+    assert error.value is (refusal if raised is Refused else answer)

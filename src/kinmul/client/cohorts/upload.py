@@ -161,7 +161,8 @@ class Uploader:
             return self._complete(upload, completion)
         except Refused:
             abandon(self._service, upload)
-            with suppress(KinmulError):  # an earlier request may have completed it meanwhile
+            # Another request may have completed it meanwhile. Without an answer, nobody knows.
+            with suppress(Refused):
                 return self._service.call(models.CohortInfo, "GET", f"/cohorts/{upload.id}")
             raise
 

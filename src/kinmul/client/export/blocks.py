@@ -96,7 +96,8 @@ class Blocks:
         self._tile_at = {place: tiling.locate(place)[0] for place in tiling.bands}  # row by row
         self._tiles = len(set(self._tile_at.values()))
         self._held: dict[Bands, str] = {}  # the digest of the tile at each place that is filled
-        self._unexamined = set(self._seals.earlier)
+        # The earlier draft may have been of another, larger table.
+        self._unexamined = self._seals.earlier.keys() & self._tile_at.keys()
         # Stored tiles take about a third of the bytes that a running job's outline states.
         self._fetches_ahead = shutil.disk_usage(draft.parent).free > tiling.outline.size_bytes // 2
         tile_bytes = 4 * math.prod(tiling.tile_shape)
