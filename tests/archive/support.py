@@ -2,7 +2,7 @@
 
 import contextlib
 import signal
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -13,7 +13,7 @@ import kinmul
 from kinmul.ledger.connect import short_connection
 from kinmul.protocol.models import Submission
 from tests import matrices
-from tests.cluster import Cluster, Node, command_line, signal_all, wait_until
+from tests.cluster import Cluster, Node, command_line, of_those_left, signal_all, wait_until
 
 A, B = matrices.cohort(2500, 300, 1), matrices.cohort(2100, 300, 2)
 
@@ -96,6 +96,21 @@ def segments(cluster: Cluster, job: kinmul.Job) -> set[str]:
         ).fetchall()
     assert sorted(tile for _, tiles in rows for tile in tiles) == sorted(job.result().manifest.chunks)
     return {digest for digest, _ in rows}
+
+
+def spoil_tiles(cluster: Cluster, job: kinmul.Job, spoil: Callable[[Path], object]) -> None:
+    """Does this to every copy of a dense table's segments, and requires that there were two of each.
+
+    A worker may meanwhile delete a tile that it made in vain, which no segment needs.
+    """
+
+    def spoilt(path: Path) -> str:
+        spoil(path)
+        return path.name
+
+    needed = segments(cluster, job)
+    names = of_those_left(spoilt, tile_files(*cluster.workers, job=job))
+    assert all(names.count(f"{job.id}.{digest}") >= 2 for digest in needed)
 
 
 def gateways_of(node: Node) -> list[psutil.Process]:

@@ -25,7 +25,7 @@ from tests.archive.support import (
     tile_files,
     upload,
 )
-from tests.cluster import Cluster, Node, running, wait_until
+from tests.cluster import Cluster, Node, of_those_left, running, wait_until
 from tests.store.images import mounted
 
 TABLE = matrices.product(A, B)
@@ -121,8 +121,8 @@ def test_rotten_tiles_are_computed_again_unasked_and_by_the_other_coordinator(cl
         job = done_but_unarchived(cluster, *cohorts)
         owner = cluster[job.report()["owner"]]
         owner.kill()
-        for path in tile_files(*cluster.workers, job=job):
-            path.write_bytes(path.read_bytes()[:-1] + b"rot")
+        files = tile_files(*cluster.workers, job=job)  # one that was made in vain may go meanwhile
+        assert of_those_left(lambda path: path.write_bytes(path.read_bytes()[:-1] + b"rot"), files)
         for node in cluster.workers:  # an attempt that is under way has the sound bytes in its memory
             node.actor().kill()
     try:

@@ -4,6 +4,7 @@ import asyncio
 import re
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from urllib.parse import urlsplit
 
 import httpx
@@ -30,11 +31,12 @@ from tests.archive.support import (
     done_but_unarchived,
     kill_gateways,
     one_of_each_kind,
+    spoil_tiles,
     store_down,
     tile_files,
     upload,
 )
-from tests.cluster import running, wait_until
+from tests.cluster import of_those_left, running, wait_until
 
 TABLE = matrices.product(A, B)
 
@@ -92,8 +94,9 @@ def test_the_other_holder_serves_what_one_cannot(cluster, cohorts, fault):
         victim = max(cluster.workers, key=lambda node: len(tile_files(node, job=job)))
         if fault == "frozen":
             victim.freeze()
-        for path in tile_files(victim, job=job) if fault == "rotten" else ():
-            path.write_bytes(path.read_bytes()[::-1])
+        else:  # a tile that was made in vain may go meanwhile
+            files = tile_files(victim, job=job)
+            assert of_those_left(lambda path: path.write_bytes(path.read_bytes()[::-1]), files)
         try:
             assert np.array_equal(job.result()[:], TABLE)
         finally:
@@ -234,8 +237,7 @@ def test_a_reader_waits_past_its_timeout_while_lost_tiles_are_computed_again(clu
     with ThreadPoolExecutor(1) as thread, store_down(cluster):
         job = done_but_unarchived(cluster, *cohorts)
         table = kinmul.connect(cluster.url, token=cluster.token, timeout=3).job(job.id).result()
-        for path in tile_files(*cluster.workers, job=job):
-            path.unlink()
+        spoil_tiles(cluster, job, Path.unlink)
         with cluster.holding():
             reopen(cluster, job)
             wait_until(lambda: job.report()["repairing"] and not job.info.waiting_for, "the repair")
@@ -260,8 +262,7 @@ def reopen(cluster, job):
 def test_readers_that_wait_for_lost_tiles_hold_up_no_other_table_of_their_user(cluster, cohorts):
     with store_down(cluster), ThreadPoolExecutor(2 * AT_ONCE_PER_USER) as threads:
         lost, sound = (done_but_unarchived(cluster, *cohorts) for _ in range(2))
-        for path in tile_files(*cluster.workers, job=lost):
-            path.unlink()
+        spoil_tiles(cluster, lost, Path.unlink)
         waiting, wanted = (min(urls_of(cluster, job)) for job in (lost, sound))  # at the same gateway
         with cluster.holding():
             readers = [threads.submit(get, waiting) for _ in range(2 * AT_ONCE_PER_USER)]
