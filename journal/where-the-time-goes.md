@@ -17,6 +17,10 @@ On eight racks of twelve, once, with the version that is released:
 6. What do small stored jobs take beside them, until their whole table is on disk? What does a lookup of 94 new people in the million take?
 7. On 600 one-core workers, is the p99 with 5% impaired worse than that of 0.2.0?
 
+One question was added during that run, whose waits on 600 workers were far longer than those of 0.2.0:
+
+8. Is the version the cause, or the machines? Twelve machines of eight one-core workers can answer that, with both versions in turn and the same traffic at 0.4 of its samples.
+
 ## The questions, written before the machines were borrowed
 
 The target's pool is eight machines of 96 cores that also hold the store, the ledger and the coordinators. Its clock runs from a command's first byte until the whole answer is on the user's disk.
