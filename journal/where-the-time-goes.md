@@ -1,5 +1,7 @@
 # Where the main job's time goes on the target's pool
 
+Two series of runs measured it. The second, of version 0.3.0, comes first here. [The first](#the-first-series) is kept as history.
+
 ## The questions of the second series, written before the machines were borrowed
 
 The first series, below, found that workers mostly wait for their inputs, and that a read uses under half of the client's link. One machine has neither links between workers nor a link to its client, so it cannot show whether a remedy works.
@@ -21,7 +23,192 @@ One question was added during that run, whose waits on 600 workers were far long
 
 8. Is the version the cause, or the machines? Twelve machines of eight one-core workers can answer that, with both versions in turn and the same traffic at 0.4 of its samples.
 
-## The questions, written before the machines were borrowed
+## The answers in short
+
+These are of version 0.3.0 (22dabd5c), on 96 eight-core nodes. Each figure is one run, from the first byte until the whole answer was on the client's disk. Core-hours are the pool's 768 cores times the wait.
+
+| | seconds | the limit | core-hours | the first series | the aim |
+| --- | --- | --- | --- | --- | --- |
+| a dense table of 60,000 x 60,000, from two beds to a file | 36.3 and 47.7 | 19.1 and 18.2 | 7.7 and 10.2 | 41.5 and 50.4 | 1.3 times the limit: **missed,** at 1.9 and 2.6 |
+| the same, with a rack lost in mid-job | 66.9 | 19.4 | 14.3 | 39.9 | 1.3 times the healthy wait: **missed,** at 1.6 times the mean of the two |
+| related pairs of a million people at 175,000 markers, 1% missing | 434.5 | 140 | 93 | 521 | 200 s: **missed** |
+| related pairs of 100,000 with a rack lost, on 24 nodes and at an earlier commit | 46.8 for the job, against 42.4 | | 4.3 | | 1.3 times: met in this one run, at a tenth of the people |
+| small stored jobs beside the two healthy dense tables (68 jobs) | medians 0.67 and 0.55; worst 1.63 | | | worst 1.28, for one block | a p99 of 0.6 s: **missed** |
+| small stored jobs beside the million (230 jobs) | median 0.95; p99 2.1 | | | | **missed** |
+| 94 new people against the million, warm and one lookup at a time (6 lookups) | median 3.1; worst 5.2 | | | | a p99 of 3 s: **missed** |
+| the same, while the workers had yet to fetch their parts | 33.0 | | | | |
+| 1.5 million people, with 1% to 5% missing by batch | **not measured** | | | | 8 minutes |
+
+**[The guard on 600 workers](#the-guard-600-workers-with-5-impaired) is missed too: its p99 is two to three times that of 0.2.0.** In the runs above, every dense table was tested in full by Freivalds' test, and every file of pairs was recounted. None was wrong.
+
+**The machines still mostly wait, and there is still hardly a tail.** In the million's job, two fifths of all core time was idle while tasks waited for rows or tiles. The two series ran on different machines, so the gains over the first are not shown by a race.
+
+## What the test network limits
+
+[The first series' list](#the-pool-and-what-it-limits) still holds. Above all, a rack of twelve nodes does not share a cache as one large machine does, and the links are tunnels that use the nodes' own cores. This series adds three things.
+
+- **The hosts are shared, and unevenly.** They took 11 to 20% of the pool's cores during the jobs, and up to five of the eight cores of single nodes. A write to the store waits for three nodes, so one such node slows all uploads.
+  We therefore gave the service's roles to those nodes of each rack that had lost least while they unpacked the programs, and took the best of three clients. The first series did not, so this flatters the comparison.
+- **The client's disk has two speeds.** It takes some gigabytes at 2 GB/s, and then about 250 MB/s. The first series timed it for two seconds, so its limits for the dense table are too low. The probe now writes as many bytes as the answer has.
+  It ran once, at the start, and got 1,060 MB/s. The second dense table met the slow speed all the same, so its true limit was above 18.2 s.
+- **The client's link** carried 440 to 600 MB/s out and 320 to 410 in. The million's limit is higher than in the first series mainly for that reason.
+
+As before, the dense tables had eight store nodes and the million had 24, of which no rack can be lost. TLS was on. Another machine ran the small jobs, of 2,000 x 2,000, one after the other.
+
+## The table at full size
+
+Times are seconds from the first byte. The machines of the upload and the read are the eight gateways, and those of the products and checks are the 96 workers.
+
+### The million: 434.5 s
+
+The limit is 77 s for 44 GB at the client's 566 MB/s, and 62 s for the products' 47,800 CPU-seconds on 768 cores. The run took 3.1 times that.
+
+| phase | began | half | 90% | last | the pool's cores until 90% | MB/s |
+| --- | --- | --- | --- | --- | --- | --- |
+| upload | 4.2 | 138.5 | 138.5 | 138.6 | 82% had no task. Host 7%, network 4%, workers 2%, store 2% | 336 from the client |
+| products | 143.6 | 413 | 421 | 431 | 36% worked, **30% waited for inputs,** 11% waited for a peer's tile, host 11%, network 8%, no task 2% | 79 into each worker, and 50 to its disk, which was 3% busy |
+| checks | 151.8 | 416 | 424 | 431 | within the row above | |
+| read | 431.3 | 431.8 | 431.8 | 431.9 | 89% had no task | 6 |
+
+Writing the file took the last 2.6 s. An upload's request took 0.31 s, and its slowest 1% over 1.1. The tail is 10 s. The last worker had a kernel 11% slower than the median and also ran a ledger, but was only half busy.
+
+**The job's time is still its bytes.** It took 288 s against 374, and the workers received 2,100 GB against 2,490: 22 GB in the median, and 30 at most, against 49.
+[The model of squads](squads-that-share-their-rows.md) had forecast 2,010 GB with the tiles. The products' CPU rose from 37,000 s to 47,800. We do not know whether the machines or the code are the cause. The planner forecast 110 s for the job.
+
+Small jobs took 0.60 s in the median during the upload, and 1.25 s during the job.
+
+**Lookups.** The first lookup of 94 people took 33.0 s, of which the job took 30.8, because a lookup divides the panel in another way than the job of all pairs. A second client joined before it had ended.
+The seven further lookups of those two clients overlapped, and took 4.6 to 8.7 s. One client alone then took 3.2, 2.8, 3.0, 2.7, 4.6 and 5.2 s. Of those, the job was 1.0 to 1.4 s, and **the upload of 4 MB with its labels was 1.4 to 3.5 s.**
+Small jobs ran beside them. Fourteen lookups give no p99, so the table has the worst.
+
+### The dense table: 36.3 s
+
+The limit is 4.1 s for the upload, and 15.0 s for 5.2 GB at the client's 349 MB/s. The disk needs 13.6 s, and the kernel 0.5.
+
+| phase | began | half | 90% | last | the pool's cores until 90% | MB/s |
+| --- | --- | --- | --- | --- | --- | --- |
+| upload | 1.5 | 6.5 | 6.5 | 6.5 | 83% had no task | 366 from the client |
+| products | 7.4 | 16.2 | 18.2 | 18.6 | **33% waited for inputs,** 16% worked, host 16%, no task 13%, a peer's tile 12%, network 7%, the disk 2% | 49 into each worker |
+| checks | 8.4 | 16.1 | 18.2 | 18.6 | within the row above | |
+| read | 10.8 | 36.0 | 36.0 | 36.0 | 70% had no task. The client used 2.6 of its eight cores, one of them for its tunnel | 209 into the client |
+
+An upload's request took 0.50 s, and its slowest 1% over 1.0. A bundle took 0.18 s, and 0.44. The last worker had used 1.7 times the median's CPU, and was 35% busy.
+The read now begins 8 s before the job's end, where it began 3 s before. But it gets under 80 MB/s until then, since few tiles are finished.
+
+The run of 47.7 s had the same upload and job. Its client's disk became 100% busy after 32 s, and the read fell from 250 MB/s to 50. That run came 19 s after the first had written its 14.4 GB.
+
+### A rack is lost: 66.9 s
+
+Twelve nodes were cut off about 3 s into the job, with the first ledger, a store node and a gateway. **The job took no longer:** 10.0 s, against 11.3 and 10.0. Small jobs waited for up to 6.2 s.
+
+**The read took 47 s, because the service allowed it only two requests at a time.** A bundle took just 0.06 s, and the client's disk was idle. The small jobs' client had moved to the same coordinator during the ledger's failover,
+and a coordinator divides its streams equally among all downloads of the last 6 s, finished or not. That explains a share of 8, but not of 2. It is filed as [R2620](bugs/R2620-small-downloads-throttle-a-large-one.md), since it was found after the source was frozen.
+The healthy runs escaped it only because their two clients had chosen different coordinators.
+
+## The guard: 600 workers with 5% impaired
+
+**The p99 is two to three times that of 0.2.0, so the guard is missed.** The traffic, its seed and its clock are those of [0.2.0's run](the-number-on-many-machines.md#the-fifth-run-the-number-with-200-jobs-in-each-phase): 200 jobs in 300 s, until one block is read.
+The workers were one-core processes, eight to each of 75 nodes, without TLS. Ceph had 17 nodes of eight cores, where it had had 28 of two. All 200 answers were right, as were the 59 of the healthy row.
+
+| seconds after the upload: median, p99 | small (106) | medium (33) | large (27) | lookups (34) | small, upload included |
+| --- | --- | --- | --- | --- | --- |
+| 0.2.0, impaired, on other machines | 0.47, 1.70 | 1.20, 3.03 | 4.3, 15.6 | 1.17, 3.82 | 0.48, 10.9 |
+| **0.3.0, impaired** | 1.13, **4.76** | 2.40, **8.42** | 10.9, **32.4** | 2.67, **7.40** | 1.17, 6.8 |
+| 0.3.0, healthy, only the first 59 jobs | 0.96, 5.53 | 3.07, 6.77 | 8.1, 25.1 | 2.40, 5.74 | 0.96, 5.5 |
+
+**The impaired workers are not the cause.** Job by job, those 59 took 0.96 of their healthy time when impaired. But the healthy pass came first, with colder caches, so that understates the cost.
+During the impaired phase, the worker processes used 3.0 of each machine's cores, and their tasks only 1.4. The hosts took 0.8 in the mean and 4.0 at most. Each machine received 47 MB/s, or 14 GB in the phase, so its caches did not stay warm.
+A machine's disk holds about 20 GB of cache, while the stock has 19.5 and each phase brings 10 more.
+
+**The first attempt was spoilt, and showed a collapse.** As for 0.2.0, we warmed the caches with the same jobs at three times their rate. The pool had not worked that off when the healthy phase began 130 s later, and it did not catch up in the next two minutes.
+Small jobs took 6 to 27 s, and two large ones of the warm-up passed their limit of 200 s. Each machine had 6.5 cores busy and received 131 MB/s throughout. We ended both drivers and their jobs, so those answers were not all checked.
+The impaired phase began two and a half minutes later, on its first schedule. No budget was left for a whole healthy phase.
+
+### The version is slower, not only the machines
+
+We then ran both versions on the same twelve machines of eight one-core workers, in racks of eight and four machines. The traffic was the first 41 of those jobs at 0.4 of their samples, played three times at intervals of 60 s, with nobody impaired.
+0.2.0 ran first, and each version ran once. All 246 answers were right.
+
+| seconds after the upload: median, worst | small (17) | medium (10) | large (8) | lookups (6) | 0.3.0 over 0.2.0, job by job |
+| --- | --- | --- | --- | --- | --- |
+| 0.2.0, cold | 3.3, 8.8 | 7.0, 14.3 | 20, 78 | 6.5, 11.2 | |
+| 0.3.0, cold | 3.4, 7.5 | 6.2, 10.7 | 26, 99 | 6.5, 8.7 | 1.00 in the median |
+| 0.2.0, second pass | 0.80, 1.3 | 1.8, 4.4 | 3.5, 26 | 1.6, 2.5 | |
+| 0.3.0, second pass | 1.3, 2.7 | 2.6, 11.4 | 15, 104 | 2.6, 7.5 | **2.04** |
+| 0.2.0, third pass | 0.68, 1.5 | 1.6, 4.4 | 4.2, 21 | 1.2, 3.0 | |
+| 0.3.0, third pass | 1.2, 1.9 | 3.2, 7.4 | 11, 72 | 2.4, 6.5 | **2.04** |
+
+**Once warm, 0.3.0 took twice as long.** Its largest job never ended within its own pass, so each pass inherited work, and that magnifies the difference. The hosts took about the same in both runs (2,270 and 2,630 core-seconds).
+The tasks used 6% less CPU in 0.3.0, and most plans were the same. The four machines of the smaller rack received 119 GB against 97, and used 30% more CPU. The other eight received 74 GB against 71.
+
+We did not find the cause. The suspects are the changes since 0.2.0 that concern many small workers on one machine: [one queue for a link](one-queue-for-a-link.md), which already cost large jobs 6 to 16%, the common bound on a machine's caches,
+and [repeating late tiles in place of parity](the-code-comes-free.md). None of them had run under this traffic on real machines. It is filed as [R2621](bugs/R2621-mixed-traffic-is-slower-than-in-0-2-0.md).
+
+
+## The checks without a verdict, and the SSL errors
+
+Both came again in the million's job. This time the workers logged why a task failed.
+
+**Twenty of about 9,300 checks failed, because the tile's maker was not heard for 3 s.** The workers logged 27 such requests. In 22 of them, the host was taking more than 2.5 of the eight cores of the checker or the maker, and eleven were
+between the same two machines. Four went to a machine whose disk had hung for 9 s and which sent nothing meanwhile. The checks were repeated, as they should be. The first series' 42 had no such log, but probably had the same cause.
+
+**All 331 SSL errors have one traceback:** uvloop tries to write encrypted bytes to a connection that is already closed. They came on 78 nodes, nearly all during the job.
+We infer that a peer had hung up on a reply which it no longer needed, such as the loser of two attempts. We did not reproduce it. No task's failure names such an error, but each is logged as an error and may alarm an operator.
+
+## A quarter of the pool: the candidates
+
+Eight racks of three nodes were borrowed three times, before the runs above. Each figure is one run, and every answer was right. Compare only within one set of machines.
+
+| set | version | dense: upload + job + rest | pairs of 100,000: upload + job + rest | GB received in the job of pairs |
+| --- | --- | --- | --- | --- |
+| 1 | before the changes | 22 + 16 + 21 = 59 | 53 + 41 + 1 = 95 | 65 |
+| 1 | squads, and chunks straight to the disk | | 39 + 29 + 1 = 69 | 56 |
+| 2 | the same, and Ceph caches its count of the quota | 13 + 18 + 32 = 63 | 42 + 36 + 1 = 79 | 54 |
+| 2 | that, with 24 transfers for a worker in place of 6 | 8 + 14 + 35 = 57 | 46 + 40 + 1 = 86 | 61 |
+| 3 | with 6 transfers | | 55 + 42 + 1 = 99 | 51 |
+| 3 | the same, with a rack lost 13 s into the job | | 33 + 47 + 1 = 81 | 60 |
+
+[Squads](squads-that-share-their-rows.md) and [the read and the upload](the-dense-table-on-a-pool.md) say what each change gained by itself. No comparison here has the three runs in turn that it would need.
+
+- The rack that was lost held the first ledger, a store node and a gateway. Only the two jobs of set 3 can be compared, since the healthy run's client lost half its cores to its host during the upload.
+- In set 1, the hosts took 4.4 and 3.4 of the eight cores of two store nodes during an upload. From set 2 on, we chose the store's nodes as above. Uploads of pairs stayed at 80 to 140 MB/s, so with three nodes to choose from, that did not help.
+- A script that was to time bare downloads on set 1 did not run, because we had broken it with a late edit.
+
+## What stands in the way
+
+1. **A worker fetches 80 MB/s, on a link that carries several times that,** and the million's job needs 22 GB for each. That is 275 of its 288 s. More transfers gained nothing, for the second time.
+   Chunks and tiles would have to move without the interpreter, and in larger requests. A real machine of 96 cores would need far fewer rows, which we could not measure.
+2. **The million's upload takes 139 s, in which the workers have no task.** It runs at 59% of the client's link. With no job at all, it would use up 70% of the aim of 200 s. The job would have to start on the rows that have arrived.
+3. **The dense table's phases run one after another.** Its last 17 s are the read, at up to 260 MB/s, which one thread of the client decrypts. Before that lie 7 s of upload and 11 s of a job whose arithmetic needs 0.5 s.
+4. **A download's share of the store does not go by its size,** so a stream of small downloads can make a large one take more than twice as long.
+5. **A lookup's upload takes longer than its job.** We did not profile it on the pool.
+6. **Small jobs take 0.3 to 0.4 s until they are done, even while the pool is idle,** and 0.25 s more to save. So their median is already at the aim for the p99.
+7. **Mixed traffic has become slower since 0.2.0,** for a reason that we do not know. It is the first thing to look into.
+
+## Not measured, and what it all cost
+
+- **1.5 million people.** By the million's rates it would cost about 190 core-hours, which the budget did not have beside the guard. `main_job batches:1500000x175000` has run only with 3,000 people.
+- **The million with a rack lost,** since these nodes' disks hold it only with three store nodes in a rack. Nor was a rack lost during an upload or a read in this series.
+- **The traffic with whole answers, cold cohorts or a lost machine.** `benchmarks.traffic` can now play these, but has done so only at a tiny size on one machine.
+- **Version 0.2.0 at full size on the same machines,** a whole healthy phase on 600 workers, and any run three times.
+
+| borrowing | core-hours, with start-up, restarts and checking |
+| --- | --- |
+| trying the scripts, on nine nodes | 3 |
+| a quarter of the pool, three times | 84 |
+| starting the full pool | 43 |
+| three dense tables | 46 |
+| the million | 104 |
+| the lookups | 31 |
+| the 600 workers, of which the impaired phase was 66 | 204 |
+| both versions on 96 workers | 24 |
+| **all** | **539** |
+
+## The first series
+
+All that follows is of earlier commits, and stands as it was written.
+
+### The questions, written before the machines were borrowed
 
 The target's pool is eight machines of 96 cores that also hold the store, the ledger and the coordinators. Its clock runs from a command's first byte until the whole answer is on the user's disk.
 Nobody has run that clock across machines, or put all roles on the workers' machines. One machine cannot tell us, since it has no link between client and pool, and no rack to lose.
@@ -36,7 +223,7 @@ Nobody has run that clock across machines, or put all roles on the workers' mach
 
 Eight racks of three eight-core nodes answer all of these for a quarter of the price. One run on eight racks of twelve then shows what changes with the size.
 
-## The answers in short
+### The answers in short
 
 | on 96 eight-core nodes, at dae61380 with the changes below | seconds | the limit | the aim |
 | --- | --- | --- | --- |
@@ -49,7 +236,7 @@ Eight racks of three eight-core nodes answer all of these for a quarter of the p
 
 Every table was tested in full by Freivalds' test, and every file of pairs was recounted. None was wrong. **One run was not checked:** our own time limit ended the benchmark before it had judged the pairs of 250,000.
 
-## The pool, and what it limits
+### The pool, and what it limits
 
 A rack of three or twelve virtual machines stands for one large machine. Each has one worker with eight cores. Some of a rack's machines also run its store node, gateway, coordinator, ledger, etcd or head. TLS was on.
 [The benchmarks' README](../benchmarks/README.md#where-the-main-jobs-time-goes) has the method. The limit is the upload's bytes over the client's link, plus the longest of the kernel, the download and the client's disk.
@@ -61,11 +248,11 @@ A rack of three or twelve virtual machines stands for one large machine. Each ha
 - **Each borrowing gives other machines.** The same dense command took 31 s on one set and 57 s on a set with a 40% slower kernel. So compare only within one set.
 - A lost rack was cut off without a word, and came back after the run.
 
-## The table at full size
+### The table at full size
 
 Times are seconds from the first byte. The machines of the upload and the read are the eight gateways, and those of the products and checks are the 96 workers.
 
-### The million: 521 s
+#### The million: 521 s
 
 The limit is 58 s for 44 GB at the client's 749 MB/s, and 48 s for the products' 37,000 CPU-seconds. A sampled screen has no fixed number of multiply-adds, so its measured CPU stands in for them.
 
@@ -83,7 +270,7 @@ The tail is 8 s. The last worker had a kernel 19% slower than the median, receiv
 Some needed more than their caches held, which was 14 GB beside a store node and 21 GB elsewhere. Of about 18,000 tasks of checking, 42 failed without a verdict and were repeated. We did not find out why. No worker was quarantined.
 Eight machines that each share one cache would fetch at most 350 GB. **We did not measure that,** and the earlier 382 and 412 s were on machines whose eight workers did share one.
 
-### The dense table: 41.5 s
+#### The dense table: 41.5 s
 
 This run had eight store nodes, and small jobs beside it. The limit is 2.4 s for the upload, and 13.4 s for 5.2 GB at the client's 390 MB/s. The disk needs 3.1 s, and the kernel 0.3.
 
@@ -97,7 +284,7 @@ This run had eight store nodes, and small jobs beside it. The limit is 2.4 s for
 An upload's request took 0.87 s, and its slowest 1% over 1.83. A bundle took 0.13 s, and 0.66. The last worker had a kernel 14% slower than the median, and was 27% busy.
 The run of 50.4 s was the cluster's first, and its upload took 15.6 s.
 
-## A quarter of the pool
+### A quarter of the pool
 
 Each row is one set of machines, and each figure one run.
 
@@ -122,7 +309,7 @@ although it had just taken 1,670. We suspect the host, but have not excluded the
 Small jobs of 2,000 x 2,000 beside a healthy run had medians of 0.4 to 1.0 s. Their worst, of 43 to 55, was 1.4 to 1.6 s. Beside the pairs of 250,000, before links had one queue, it was 10.6 s. With the first ledger lost, it was 6.3 s.
 The store and the coordinators did not seem short of CPU: their machines were under half busy.
 
-## What we changed, and what we tried
+### What we changed, and what we tried
 
 | change | by itself |
 | --- | --- |
@@ -147,7 +334,7 @@ Python reads one TLS record of 16 kB at a time, and gives up the interpreter's l
 
 pyqwest is faster still. We did not take it, since every client would need it, and it cannot use the client's `SSLContext`. It is the next step for links of over 5 Gbit/s.
 
-## What stands in the way
+### What stands in the way
 
 1. **A worker fetches only about 100 MB/s, while it serves as much.** It then uses 1.1 cores, and its interpreter's lock was held in about 60% of the samples. No single line stands out: the largest are the buffer for each reply,
    reading files, and encrypting on the event loop. More transfers gain nothing. Chunks would have to move without the interpreter.
@@ -157,6 +344,6 @@ pyqwest is faster still. We did not take it, since every client would need it, a
 4. **Uploads run at the store's rate:** 75 to 450 MB/s with eight store nodes, and 320 with 24. Each byte crosses the network about seven times.
 5. **A read reaches only 30 to 55% of the client's link.** A gateway has a bundle ready in 50 ms, and the client's cores are mostly idle. Its requests stop now and then, probably while a band is finished or written.
 
-## Not measured
+### Not measured
 
 The million with a rack lost, 1.5 million people, lookups among the million, a warm job, and 5be2bace at full size. No figure here has the three runs in turn that a comparison needs. All the runs together cost 438 core-hours.

@@ -8,6 +8,8 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | | bug | found by |
 | --- | --- | --- |
 | R2720 | [A waiting job's note blames kinmul for a faulty machine](R2720-a-waiting-job-blames-kinmul-for-a-faulty-machine.md) | a testing model |
+| R2621 | [Mixed traffic on one-core workers takes about twice as long as in 0.2.0](R2621-mixed-traffic-is-slower-than-in-0-2-0.md) | a run on 600 workers |
+| R2620 | [Small downloads can throttle a large one, long after they have ended](R2620-small-downloads-throttle-a-large-one.md) | a run on 96 machines |
 | N2693 | [A matrix's frequencies and weights count against no quota](N2693-marker-lists-escape-the-quota.md) | a testing model |
 | N2694 | [With far more samples than markers, rounding takes an eigenvalue below rrBLUP's limit](N2694-rounding-can-make-a-matrix-of-few-markers-indefinite.md) | a testing model |
 | N1424 | [One stalled worker can make a job of a fraction of a second take half as long again](N1424-a-stall-costs-a-short-job-over-a-quarter.md) | a reviewing model |
