@@ -113,3 +113,10 @@ kernel's rate above it cannot reach 5 times numpy. The default matrix is as fast
 
 `variants` wrote 153 forms of the three files. None changed a frequency or a weight in silence. R's quotes and a heading in lower case were refused, and are now read.
 A group "other." became a group of its own, and is now refused. A third column stays refused, since "ID position weight" would otherwise be misread.
+
+## rrBLUP and GEMMA
+
+We ran the manual's steps for both programs once, on the 379 real people with 2% of their calls removed at random, and with random phenotypes.
+
+- rrBLUP 4.6.3's `kin.blup` took the matrix of `--method vanraden --missing mean --read-freq`, and gave 379 breeding values. Its own `A.mat` differs from that matrix by at most 3.7·10⁻⁸.
+- GEMMA 0.98.5 tested the 5,789 markers of chromosome 21 with `--loco`'s matrix. Its log P values correlate by 0.999998 with those from a matrix that it made itself of the other chromosomes.
