@@ -243,6 +243,7 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [Why some runs took twice as long](slow-runs.md)
 - [The stall of 33 seconds](the-stall-of-33-seconds.md)
 - [Where the time goes on a pool](where-the-time-goes.md)
+- [Every aim on one machine, with its figure](every-aim-on-one-machine.md)
 
 ## Checking the promises
 
