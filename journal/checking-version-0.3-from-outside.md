@@ -3,7 +3,8 @@
 A testing model that had written none of kinmul recorded clients' requests while nodes failed, on 10 January 2027, and held the records against [the promises](../tests/blackbox/promises.md).
 It changed no source of the product.
 
-**No run lost confirmed data or gave a wrong answer.** One run found a refusal with a poor remedy, which is fixed. Two runs failed for errors of the check itself.
+**No run lost confirmed data or gave a wrong answer.** Three of nine runs failed. They showed three bugs, all fixed since, and two errors of the check itself.
+After the last fix there was time only for the run on 300 workers and a short one on the single layout. The replicated layout was last checked just before that fix, which changed two lines of the client.
 
 ## The problem
 
@@ -29,7 +30,7 @@ The manual and the changelog gave eleven more promises, P146 to P156. Five scrip
 
 ## The runs
 
-Runs 1 to 5 shared 32 cores with other work, at a load of up to 140. The counts of faults include those of the last audit, which empties every worker's disk and reads back all that was confirmed.
+The runs shared 32 cores with other work, at a load of up to 140. The counts of faults include those of the last audit, which empties every worker's disk and reads back all that was confirmed.
 
 | run | commit | layout | calls | jobs | reads compared (entries) | trials | faults | verdict |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -38,6 +39,10 @@ Runs 1 to 5 shared 32 cores with other work, at a load of up to 140. The counts 
 | 3 | 93ca8ab5 | 300 workers | | | | | none | **stopped**, for an error of the check |
 | 4 | 93ca8ab5 | 300 workers | 5,443 | 800 | 1,259 (718 million) | 1,025 | 55 in 108 s | all 36 held |
 | 5 | 7a82a95b | single | 22,087 | 2,339 | 3,178 (626 million) | 6,199 | 81 in 528 s | all 71 held |
+| 6 | 0cdad22a | four ledgers and store nodes, TLS | 9,562 | 905 | 1,356 (187 million) | 3,630 | 92 in 480 s | all 70 held |
+| 7 | 0cdad22a | single | 15,344 | 1,351 | 2,327 (862 million) | 3,857 | 64 in 494 s | 69 held; **P39, P64 and P147 failed** |
+| 8 | 46c9f306 | 300 workers | 4,518 | 617 | 915 (658 million) | 953 | 55 in 117 s | all 42 held |
+| 9 | 46c9f306 | single, without the last trials | 4,427 | 557 | 870 (218 million) | 947 | 45 in 109 s | all 46 held |
 
 The scripted users' jobs and comparisons count as calls and trials, and not as jobs or reads.
 
@@ -46,6 +51,12 @@ The scripted users' jobs and comparisons count as calls and trials, and not as j
 - **Run 4:** with the machine killed and 14 workers paused, the job was done after 5 s. With the machine cut off, 7 paused and 7 killed, it also took 5 s. With the machine paused, 14 killed and the Lagrange basis, it took 22 s.
   The host had at most 23,393 threads.
 - **Run 5:** a power cut, killed holders, stalled spares, repeated replies, failing gateways, a takeover, a crowd beside a faulty reducer, growing answers in a full store, no workers, no head, an emptied disk and a blackout.
+- **Run 6:** a dead machine twice, a storm, holders cut off, one node of every role without power, and a machine that miscomputes. Uploads returned after 17 and 23 s. Time ran out before `failovers`, `holders` and `takeover`, and there was no restore.
+- **Run 7,** beside run 6: a storm, a power cut, paused holders, a paused store, a lost rack, PCAs beside a machine that miscomputes, an old ledger, an erasure, stalled spares, a full store and a restore.
+- **Run 8** repeated run 4 with the last fixes, and with the users who download, append and ask for matrices. The three jobs were done after 7, 8 and 8 s.
+- **Run 9** had those users too, under two power cuts, a storm and paused holders.
+
+Together the runs observed 84 promises. Runs 6 to 9 did not see P24, P28, P54, P57 to P59 and P61, which rest on the earlier runs.
 
 `doctor.py` spoiled run 1's record in 25 ways, and the judge caught all. It has no case for the new promises. While the new users were being written, they also ran against the clusters of runs 1 and 2, outside those records.
 
@@ -56,6 +67,9 @@ The scripted users' jobs and comparisons count as calls and trials, and not as j
   The check's workers have an eighth of the default memory, and the cohort lay on their true limit. The refusal now names the screen, and the manual states the limit.
   **The load was changed after this failure:** its rows now have 70,001 markers, which fit under any draw. The judge is unchanged. Another model read the change, and accepted it if the refusal got a plain test, which it has.
   No run meets that limit any more.
+- **A download crashed on the draft of a larger table, in run 7** ([N2661](bugs/N2661-a-larger-tables-draft-crashes-a-download.md), P39 and P147). The fault was an hour old. Runs 5 and 6 had it too, and did not meet it.
+- **An append was refused although it had happened, in run 7** ([N2662](bugs/N2662-an-overtaken-append-is-refused-though-it-happened.md), P39 and P64). That needs a twin under the same key, and an outage in the next moment.
+  Both were reproduced without a cluster, and fixed in 9aaf7e14. Runs 8 and 9 are too short to show that such rare cases are gone, so the evidence for the fixes is their own tests.
 - **The judge expected a matrix of an empty group, in run 2.** It drew the groups from the genotypes' seed, so one group had only rare markers, and `--maf` emptied it. kinmul warned, and gave that group no matrix.
   The manual did not say so. The one job failed P138 at each of its three readings. **The judge was changed:** it now empties a group on purpose, and demands exactly the other groups' matrices. Another model read the change, and found it as strict.
 - **Run 3 asked for a grid code of 16 x 16,** which does not exist, and was rightly refused. The episode now leaves the basis to the planner. Run 4 is the same run after that correction.

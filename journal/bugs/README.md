@@ -18,6 +18,8 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
+| N2662 | [An overtaken append can be refused although its batch was appended](N2662-an-overtaken-append-is-refused-though-it-happened.md) | a testing model |
+| N2661 | [The draft of a larger table crashes the next download to that path](N2661-a-larger-tables-draft-crashes-a-download.md) | a testing model |
 | N2660 | [A refusal of `--screen sampled` for lack of memory does not name the screen](N2660-a-refused-sampled-screen-does-not-name-the-screen.md) | a testing model |
 | R2540 | [A miscomputing worker was once not quarantined](R2540-a-miscomputing-worker-was-not-quarantined-once.md) | the suite |
 | R2600 | [First reads hold their user's turns while the witnesses are away](R2600-first-reads-hold-their-users-turns-while-witnesses-are-away.md) | the suite |
