@@ -144,6 +144,22 @@ The tasks used 6% less CPU in 0.3.0, and most plans were the same. The four mach
 We did not find the cause. The suspects are the changes since 0.2.0 that concern many small workers on one machine: [one queue for a link](one-queue-for-a-link.md), which already cost large jobs 6 to 16%, the common bound on a machine's caches,
 and [repeating late tiles in place of parity](the-code-comes-free.md). None of them had run under this traffic on real machines. It is filed as [R2621](bugs/R2621-mixed-traffic-is-slower-than-in-0-2-0.md).
 
+### It is not slower on one machine
+
+We then played the same 41 jobs at 0.2 of their samples, on 24 one-core workers of one machine with 32 cores. 5be2bace and 82e2ba0c ran in turn, three times each, with two passes in each run. All 492 answers were right.
+These are the second passes, in seconds after the upload.
+
+| round | version | small: median, worst | medium | large | lookups | the workers' CPU-seconds |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 0.2.0 | 0.44, 1.10 | 0.80, 2.87 | 2.8, 21.7 | 0.98, 1.41 | 977 |
+| 1 | 0.3.0 | 0.33, 0.79 | 0.75, 1.85 | 3.1, 16.1 | 0.51, 1.31 | 778 |
+| 2 | 0.2.0 | 0.34, 0.84 | 0.80, 2.32 | 2.9, 20.0 | 0.89, 1.30 | 903 |
+| 2 | 0.3.0 | 0.41, 0.89 | 0.69, 1.83 | 3.1, 16.9 | 0.61, 1.52 | 780 |
+| 3, on a busy host | 0.2.0 | 1.78, 3.03 | 3.53, 6.27 | 11.0, 77.4 | 2.96, 7.08 | 1,163 |
+| 3, on a less busy one | 0.3.0 | 0.44, 0.98 | 0.87, 3.33 | 4.3, 19.1 | 0.98, 2.20 | 779 |
+
+In the quiet rounds the two versions are level, or 0.3.0 is quicker, and it needs a sixth less CPU. **So the loss needs several machines.** That points to the link's queue or to the fetching of rows and tiles, and away from the planner and the kernels.
+Round 3 also shows that a busy host can make this traffic four times as slow, so one run of each version on the pool is weak evidence of the loss's size.
 
 ## The checks without a verdict, and the SSL errors
 

@@ -6,6 +6,7 @@ Status: open. Found by a run on 600 workers.
 At three times the usual load and with cold caches, the 600 workers fell minutes behind. No answer was wrong. [The journal](../where-the-time-goes.md#the-guard-600-workers-with-5-impaired) has the figures.
 
 **What is known.** The tasks use no more CPU than before, and cold jobs are as quick as before. In both pools, eight workers shared each machine.
+With all workers on one machine, the same traffic [is not slower](../where-the-time-goes.md#it-is-not-slower-on-one-machine), in three runs of each version.
 
 **What is not known.** The cause, and whether workers of eight cores are affected. The next step is to play that traffic on twelve machines at the commits before and after f333d517 and 6ec915ef, which changed a machine's link and its caches.
 
