@@ -2,10 +2,13 @@
 
 import hashlib
 import os
+import re
 from collections.abc import Iterator
 from functools import cache
 
-__version__ = "0.3.0"  # raise it for every release, together with the first line of CHANGELOG.md
+__version__ = "0.3.1"  # raise it for every release, together with the first line of CHANGELOG.md
+# Clients before this version misread some genotypes, and coordinators before it have some wrong formulas.
+EARLIEST_SOUND = "0.3.1"
 _SOURCES = (".py", ".c", ".h", ".sql", ".js", ".html", ".css")
 
 
@@ -21,6 +24,15 @@ def this_build() -> str:
             text = file.read().replace(b"\r\n", b"\n")  # git may change the line ends on Windows
         hashed.update(f"{name} {len(text)}\n".encode() + text)
     return f"{__version__}+{hashed.hexdigest()[:12]}"
+
+
+def is_outdated(version: str) -> bool:
+    """Whether a version, such as 0.3.0, is before `EARLIEST_SOUND`."""
+    return _numbers(version) < _numbers(EARLIEST_SOUND)
+
+
+def _numbers(version: str) -> list[int]:
+    return [int(number) for number in re.findall(r"\d{1,9}", version)[:3]]
 
 
 def _files(root: str, folder: str) -> Iterator[str]:

@@ -1,4 +1,4 @@
-"""The service refuses kinmul's clients from before 0.3.0, and serves users' own programs."""
+"""The service refuses kinmul's clients from before 0.3.1, and serves users' own programs."""
 
 import httpx
 import pytest
@@ -9,8 +9,9 @@ from tests.genotypes.writers import study, write
 
 JSON = {"Content-Type": "application/json"}
 OF_5BE2BACE = {"Content-Type": "application/json; charset=utf-8", "User-Agent": "kinmul/0.2.0"}
+OF_359F8457 = OF_5BE2BACE | {"User-Agent": "kinmul/0.3.0"}
 OF_45C0C932 = JSON
-UPGRADE = r"older than 0\.3\.0.*pip install --upgrade"
+UPGRADE = r"older than 0\.3\.1.*pip install --upgrade"
 
 
 @pytest.fixture
@@ -26,7 +27,9 @@ def program(cluster):
         yield http
 
 
-@pytest.mark.parametrize("headers", [OF_5BE2BACE, OF_45C0C932], ids=["5be2bace", "45c0c932"])
+@pytest.mark.parametrize(
+    "headers", [OF_359F8457, OF_5BE2BACE, OF_45C0C932], ids=["359f8457", "5be2bace", "45c0c932"]
+)
 def test_an_earlier_client_is_told_how_to_upgrade(client, tmp_path, monkeypatch, headers):
     data = study(30, 200)
     first, second = (
@@ -49,7 +52,7 @@ def test_an_earlier_client_is_told_how_to_upgrade(client, tmp_path, monkeypatch,
             ask()
 
 
-@pytest.mark.parametrize("agent", ["kinmul/0.3.0", "kinmul/0.10.1", "kinmul/1.0", "kinmul-lab/0.1", "curl/8"])
+@pytest.mark.parametrize("agent", ["kinmul/0.3.1", "kinmul/0.10.1", "kinmul/1.0", "kinmul-lab/0.1", "curl/8"])
 def test_a_later_client_and_a_program_with_a_name_may_use_every_option(client, program, agent):
     cohort = client.upload(study(20, 100).calls)
     program.headers.update(JSON | {"User-Agent": agent})
@@ -74,7 +77,7 @@ def test_each_way_to_read_a_result_is_refused_only_with_an_earlier_clients_heade
     job = client.submit(client.upload(study(20, 100).calls))
     job.wait()
     path, asked = f"/jobs/{job.id}{route}", {option: True}
-    assert "older than 0.3.0" in program.get(path, params=asked, headers=OF_45C0C932).json()["message"]
+    assert "older than 0.3.1" in program.get(path, params=asked, headers=OF_45C0C932).json()["message"]
     assert program.get(path, params=asked).is_success
 
 

@@ -1,4 +1,4 @@
-"""The client runs no job on a coordinator from before 0.3.0."""
+"""The client runs no job on a coordinator from before 0.3.1."""
 
 from unittest.mock import Mock
 
@@ -10,14 +10,15 @@ from kinmul.protocol import models
 
 
 def answering(**fields):
-    """A service whose report of a job has these fields. Those of 0.2.0 had no title."""
+    """A service whose report of a job has these fields. Those of 0.3.0 had no `service_version`."""
     return Mock(call=Mock(return_value=models.JobInfo.model_construct(id="j-1", version="0.2.0", **fields)))
 
 
+@pytest.mark.parametrize("said", [{}, {"title": "Table of york"}, {"service_version": "0.3.0"}], ids=str)
 @pytest.mark.parametrize("reused", [False, True])
-def test_its_job_is_refused_and_deleted(reused):
-    service = answering(reused=reused)
-    with pytest.raises(Refused, match=r"older than 0\.3\.0.*upgrade the coordinators"):
+def test_its_job_is_refused_and_deleted(reused, said):
+    service = answering(reused=reused, **said)
+    with pytest.raises(Refused, match=r"older than 0\.3\.1.*upgrade the coordinators"):
         Client(service).submit_request(models.Submission(a="york"))
     assert service.delete.call_args.args == ("/jobs/j-1",)
 
@@ -30,6 +31,6 @@ def test_a_job_with_the_users_own_key_is_refused_and_left_alone():
 
 
 def test_todays_coordinator_may_answer_with_an_earlier_versions_job_in_one_call():
-    service = answering(title="Table of york")
+    service = answering(service_version="0.3.1")
     assert Client(service).submit_request(models.Submission(a="york")).id == "j-1"
     assert len(service.mock_calls) == 1

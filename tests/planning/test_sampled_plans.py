@@ -1,7 +1,5 @@
 """When `auto` runs a pilot, and when it takes the sampled plan."""
 
-from types import SimpleNamespace
-
 import pytest
 
 from kinmul.analyses.above import AboveReducer
@@ -17,7 +15,7 @@ from tests.scheduling.examples import cohort, pool
 THIRD = KinshipReducer(0.0442)
 
 
-async def decide(a, b, reducer=THIRD, *, workers=6, protocol=20, share=0.27, survivors=1e-4):
+async def decide(a, b, reducer=THIRD, *, workers=6, share=0.27, survivors=1e-4):
     """Whether a pilot ran, and whether the plan samples."""
     census, pilots = Census(pool(workers, 4, memory_bytes=8 << 30)), []
     sides = [cohort(samples, 175_000, name=str(samples), missing=1750 * samples) for samples in (a, b)]
@@ -33,13 +31,8 @@ async def decide(a, b, reducer=THIRD, *, workers=6, protocol=20, share=0.27, sur
         found = planner.plan_for(request, census)
         return found, costs.predict(found, census.capacity)
 
-    sessions = {"w0": SimpleNamespace(member=SimpleNamespace(protocol=protocol))}
-    request, sampler = (
-        Request(a=sides[0], b=sides[1], reducer=reducer),
-        Stub(SimpleNamespace(sessions=sessions), None),
-    )
+    request, sampler = Request(a=sides[0], b=sides[1], reducer=reducer), Stub(None, None)
     chosen, _ = await sampler.improve("auto", request, await plan(request), plan, census)
-    assert chosen.protocol == (20 if chosen.sampling else 19)
     return bool(pilots), bool(chosen.sampling)
 
 
@@ -58,10 +51,6 @@ async def test_a_small_job_or_a_lookup_of_a_few_does_not_even_wait_for_a_pilot(s
 @pytest.mark.parametrize("found", [{"share": 0.95}, {"survivors": 0.03}, {"share": None}])
 async def test_all_markers_are_used_if_the_pilot_finds_no_gain_or_fails(found):
     assert await decide(30_000, 30_000, **found) == (True, False)
-
-
-async def test_all_markers_are_used_while_a_worker_runs_an_earlier_version():
-    assert await decide(30_000, 30_000, protocol=19) == (False, False)
 
 
 def sampled_plan(share, cores):

@@ -150,11 +150,6 @@ class GrmReducer(Reducer, frozen=True, tag="grm"):
             return replace(self, reviews_missing=True)
         return self
 
-    @property
-    def protocol(self) -> int:
-        is_new = self.haploid or self.reviews_missing or self.between or self.at_mean or self.lists
-        return 20 if is_new else super().protocol
-
     def is_symmetric(self, *, same_genotypes: bool) -> bool:
         return same_genotypes and not self.between
 

@@ -28,7 +28,7 @@ Kind = Literal[
 
 # How much a sparse answer will hold is not known in advance. This is room for about a hundred relatives each.
 SPARSE_BYTES_PER_SAMPLE = 1000
-OLDEST_PROTOCOL = 19  # of the nodes that this version works with. See `PROTOCOL` in `protocol/tasks.py`
+OLDEST_PROTOCOL = 20  # of the nodes that this version works with. See `PROTOCOL` in `protocol/tasks.py`
 
 
 @dataclass(frozen=True)

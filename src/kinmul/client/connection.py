@@ -11,6 +11,7 @@ from typing import Literal, Self, Unpack, cast
 from kinmul.analyses.above import least_above
 from kinmul.analyses.sampling import Screen
 from kinmul.arithmetic.coding.code import Basis
+from kinmul.builds import EARLIEST_SOUND, is_outdated
 from kinmul.client.cohorts.appending import append
 from kinmul.client.cohorts.cohort import Cohort, comparing_alleles_s, paired_by_position
 from kinmul.client.cohorts.deriving import StoredSource, counting_s, derive
@@ -691,19 +692,18 @@ def _submission(a: Named, b: Named | None, **fields: object) -> models.Submissio
 
 
 def _refuse_earlier_service(job: Job, *, may_be_deleted: bool) -> None:
-    """Refuses a job that a coordinator from before 0.3.0 has just accepted, since its result may be wrong.
+    """Refuses a job that an outdated coordinator has just accepted, since its result may be wrong.
 
-    Only those give a job no title. The report's `version` would not tell: today's coordinator names an
-    earlier one too, if it reuses a result. A job with the user's own key may be older, so it is left alone.
+    A job with the user's own key may be older, so it is not deleted.
     """
-    if job.info.title:
+    if job.info.service_version and not is_outdated(job.info.service_version):
         return
     if may_be_deleted:
         with suppress(KinmulError):
             job.delete()
     raise Refused(
         "bad-input",
-        "the service runs a kinmul older than 0.3.0, which computes some matrices, components and kinships "
-        "wrongly; ask its operator to upgrade the coordinators, and then submit the job again"
+        f"the service runs a kinmul older than {EARLIEST_SOUND}, which computes some matrices, components "
+        "and kinships wrongly; ask its operator to upgrade the coordinators, and then submit the job again"
         + ("" if may_be_deleted else f", with another key than that of job {job.id}"),
     )

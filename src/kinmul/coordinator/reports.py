@@ -2,6 +2,7 @@
 
 from kinmul.analyses.steps.interface import Analysis
 from kinmul.arithmetic.thin.code import MOST_SPARES
+from kinmul.builds import __version__
 from kinmul.client import facts
 from kinmul.coordinator.cohorts.labels import json_bytes
 from kinmul.coordinator.results.manifests import notes_of
@@ -124,6 +125,7 @@ def _report(job: JobRecord, live: int | None, alone: bool, most_bytes: int, mark
         ended_at=job.ended_at,
         expires_at=job.expires_at,
         version=job.version,
+        service_version=__version__,
     )
 
 

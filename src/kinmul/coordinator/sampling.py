@@ -25,7 +25,6 @@ from kinmul.pool.agreement import Call, Jury, Question
 from kinmul.pool.sessions import Pool
 from kinmul.protocol.tasks import Pilot
 
-PROTOCOL = 20  # the first that knows a sampled screen
 PILOT_S = 0.3  # what a pilot usually takes
 LEAST_GAIN_S = 4 * PILOT_S  # that a job must be able to gain, since its pilot may find that it gains nothing
 LONGEST_PILOT_S = 20.0  # a client hangs up after 30 s
@@ -36,7 +35,7 @@ log = logging.getLogger(__name__)
 
 class Sampler:
     def __init__(self, pool: Pool, engine: Engine) -> None:
-        self._pool, self._jury = pool, Jury(pool, engine, None, LATE_S / 2)
+        self._jury = Jury(pool, engine, None, LATE_S / 2)
         self._policy = Policy("worker", min_delay_s=2 * LATE_S)
 
     async def improve(
@@ -59,8 +58,8 @@ class Sampler:
                 raise Refused(refusal.reason, f"{refusal}, or leave out --screen sampled") from None
         if screen == "full" or obstacle(request):
             return full
-        gain_s, workers = _most_gain_s(request, full, pool), self._pool.sessions.values()
-        if gain_s < LEAST_GAIN_S or any(each.member.protocol < PROTOCOL for each in workers):
+        gain_s = _most_gain_s(request, full, pool)
+        if gain_s < LEAST_GAIN_S:
             return full
         try:
             table = await self._table(request, min(gain_s, LONGEST_PILOT_S))
@@ -83,7 +82,7 @@ class Sampler:
             pilot = Pilot(request.a, request.b, request.reducer, answers[0] if answers else None)
             return Call("pilot", pilot, read, self._policy, timeout_s, hold_s=timeout_s)
 
-        question = Question("a sampled screen", call, finding=lambda _: True, protocol=PROTOCOL)
+        question = Question("a sampled screen", call, finding=lambda _: True)
         try:
             async with asyncio.timeout(timeout_s):
                 table = await self._jury.agreed(question)

@@ -190,7 +190,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     @property
     def protocol(self) -> int:
         """The least protocol that a node must speak to take part."""
-        return 20 if self.is_sampled else self.reducer.protocol
+        return self.reducer.protocol
 
     @property
     def systematic(self) -> bool:

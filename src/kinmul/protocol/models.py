@@ -590,6 +590,7 @@ class JobInfo(ResponseBody):
     ended_at: datetime | None
     expires_at: datetime | None
     version: str | None = None  # of the kinmul that planned its table
+    service_version: str | None = None  # of the coordinator that wrote this report
 
 
 class Span(ResponseBody):

@@ -19,7 +19,7 @@ from kinmul.planning.plan import CohortFacts, Plan
 from kinmul.protocol.tiles import Holding, Release
 
 # Nodes work together if theirs differ by at most one. docs/developing.md says when to raise it, and how far.
-PROTOCOL = 20
+PROTOCOL = 21
 
 DECODED = -1  # in place of a point, for a tile that was decoded
 COMING_S = 40.0  # after which a task stops waiting for a piece that its source says is coming

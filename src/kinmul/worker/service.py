@@ -201,9 +201,8 @@ class Worker:
             return await self._derivations.count_with_checksum(
                 msgspec.msgpack.decode(payload, type=CountCalls)
             )
-        if method in ("derive-chunk", "derive"):  # protocol 17 uses the second, and takes no counts
-            derivation = msgspec.msgpack.decode(payload, type=Derive)
-            return await self._derivations.derive(derivation, counted=method != "derive")
+        if method == "derive-chunk":
+            return await self._derivations.derive(msgspec.msgpack.decode(payload, type=Derive))
         if method == "pilot":
             pilot = msgspec.msgpack.decode(payload, type=Pilot)
             return msgspec.msgpack.encode(await self._pilots.answer(pilot))

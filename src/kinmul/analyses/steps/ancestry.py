@@ -174,10 +174,6 @@ class Ancestry(Regression, frozen=True, tag="ancestry"):
     takes_numbers = False
 
     @property
-    def protocol(self) -> int:
-        return 20 if self._version == VERSION else super().protocol
-
-    @property
     def _version(self) -> int:
         return self.version or 1
 

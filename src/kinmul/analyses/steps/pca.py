@@ -165,10 +165,6 @@ class Pca(Analysis, frozen=True, tag="pca"):
     def as_planned(self, *, has_missing: bool) -> Self:
         return replace(self, version=SHARING_MARKERS) if has_missing else self
 
-    @property
-    def protocol(self) -> int:
-        return 20 if self.haploid or self.version >= SHARING_MARKERS else super().protocol
-
     def trains(self, samples: int) -> NDArray[np.bool_]:
         if self.training is None:
             return np.ones(samples, bool)

@@ -1,19 +1,19 @@
-"""Refuses kinmul's clients from before 0.3.0, which guess what absent sites mean and misread some files."""
+"""Refuses kinmul's clients from before `EARLIEST_SOUND`, which misread some genotypes."""
 
 import re
 
 from fastapi import Request
 
+from kinmul.builds import EARLIEST_SOUND, is_outdated
 from kinmul.errors import Refused
 from kinmul.protocol import models
 
-EARLIEST = (0, 3)
-_VERSION = re.compile(r"kinmul/(\d{1,9})\.(\d{1,9})")
+_VERSION = re.compile(r"kinmul/(\d+\.\d\S*)")
 _UPGRADE = (
-    "this kinmul is older than 0.3.0 and can misread genotypes, so the service does not answer it. Upgrade "
-    "it with `pip install --upgrade`, followed by the wheel or git URL that your operator gives you, and "
-    "check with `kinmul --version`. Your stored cohorts and results are kept. If this is a program of your "
-    "own, give it a name in the User-Agent header"
+    f"this kinmul is older than {EARLIEST_SOUND} and can misread genotypes, so the service does not answer "
+    "it. Upgrade it with `pip install --upgrade`, followed by the wheel or git URL that your operator gives "
+    "you, and check with `kinmul --version`. Your stored cohorts and results are kept. If this is a program "
+    "of your own, give it a name in the User-Agent header"
 )
 
 
@@ -25,7 +25,7 @@ def refuse(request: Request, *, is_like_kinmul: bool = False) -> None:
     """
     agent = request.headers.get("user-agent", "")
     if named := _VERSION.match(agent):
-        is_earlier = (int(named[1]), int(named[2])) < EARLIEST
+        is_earlier = is_outdated(named[1])
     else:
         is_earlier = _has_their_headers(request, agent) and (is_like_kinmul or _has_their_options(request))
     if is_earlier:

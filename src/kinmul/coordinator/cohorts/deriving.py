@@ -162,11 +162,7 @@ class Deriver:
             asked, policy = request(answers), self._policies[method]
             return Call(method, asked, read, policy, timeout_s, DEADLINE_S, hold_s, self._refuse_if_lost)
 
-        first = request(())
-        protocol = 20 if isinstance(first, Derive) and first.second else 0  # earlier workers cannot merge
-        return await self._jury.agreed(
-            Question("a cohort's genotypes", call, both_at_once=method == "count", protocol=protocol)
-        )
+        return await self._jury.agreed(Question("a cohort's genotypes", call, both_at_once=method == "count"))
 
 
 def refuse_too_many_markers(cohort: CohortFacts) -> None:

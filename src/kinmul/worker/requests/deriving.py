@@ -89,7 +89,7 @@ class Derivations:
             found = await asyncio.to_thread(count_sums.of_tallies, cohort.digest, weights, rows, tallies)
         return tallies.astype("<i8").tobytes() + found.to_bytes(count_sums.BYTES)
 
-    async def derive(self, request: Derive, *, counted: bool = True) -> bytes:
+    async def derive(self, request: Derive) -> bytes:
         """Makes a chunk, and stores it only if another machine has given the same answer."""
         parent, effort = request.parent, Effort(time.time())
         async with self._turns:
@@ -108,7 +108,7 @@ class Derivations:
             def describe() -> tuple[bytes, str, bytes]:
                 digest = chunks.digest(packed := b"".join(part.data for part in parts))
                 words = [digest, receipts.receipt(markers, request.index, chosen, digest)]
-                words += map(str, chunk_counts.count(packed, count, digest) if counted else ())
+                words += map(str, chunk_counts.count(packed, count, digest))
                 return packed, digest, " ".join(words).encode()
 
             packed, digest, answer = await self._threads.run(effort, describe)
