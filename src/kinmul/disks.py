@@ -47,10 +47,14 @@ def memory_file(content: bytes = b"") -> int:
     return descriptor
 
 
+def is_in_memory(path: Path) -> bool:
+    return sys.platform == "linux" and filesystem(path).kind in IN_MEMORY
+
+
 def filesystem(path: Path) -> Filesystem:
     """The one that holds `path`, wherever symbolic links lead. Linux only."""
     real = path.resolve()
-    rows = [line.split() for line in Path("/proc/self/mounts").read_text().splitlines()]
+    rows = [line.split() for line in os.fsdecode(Path("/proc/self/mounts").read_bytes()).splitlines()]
     above = [row for row in rows if real.is_relative_to(row[1].replace(r"\040", " "))]
     if not above:  # inside a chroot
         return Filesystem("unknown", frozenset())

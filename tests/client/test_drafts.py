@@ -40,8 +40,9 @@ class Service:
 
     timeout_s = 30
 
-    def __init__(self, kind="plain", shape=(301, 777), seed=0, tile=(32, 96)):
+    def __init__(self, kind="plain", shape=(301, 777), seed=0, tile=(32, 96), zeros=np.s_[:0]):
         stored = np.random.default_rng(seed).integers(1, 2**20, size=shape, dtype=np.int32)
+        stored[zeros] = 0
         if kind == "symmetric":
             square = stored[: min(shape), : min(shape)]
             stored, tile = square + square.T, (tile[0], tile[0])
@@ -320,6 +321,55 @@ def test_the_draft_of_a_larger_table_does_not_stop_a_running_jobs_download(path)
         service.commit(draft, without_a_whole_band(service))
         service.complete(draft)
     service.check(path)
+
+
+@pytest.mark.parametrize("keeps_seals", [False, True], ids=["this version", "0.3.0"])
+def test_seals_do_not_vouch_for_a_draft_that_another_table_has_replaced(path, keeps_seals):
+    """N3000. A block of zeros matched its old seal in an empty buffer, and was never written."""
+    service = Service(zeros=np.s_[160:, :96])
+    seals = Path(f"{service.interrupt(path, 1)}.seals").read_bytes()
+    left = Path(f"{Service(shape=(100, 300), seed=1).interrupt(path, 0.1)}.seals")
+    assert path.suffix == ".zarr" or seals not in left.read_bytes()
+    if keeps_seals:
+        left.write_bytes(seals + left.read_bytes())
+    service.save(path)
+
+
+@pytest.mark.parametrize("path", ["uncached"], indirect=True)
+def test_a_band_that_is_written_in_part_has_no_entries_of_another(path):
+    service = Service()
+    service.withheld = {max(service.tiles)}
+    left = service.interrupt(path, 1)
+    assert not np.load(left, mmap_mode="r")[288:, 768:].any()
+
+
+@pytest.mark.parametrize("path", ["uncached"], indirect=True)
+@pytest.mark.parametrize("kind", KINDS)
+def test_changing_a_block_or_a_slice_changes_no_other_read(path, kind):
+    """N3001."""
+
+    def centre(top, left, block):
+        assert np.array_equal(block, service.entries[top:, left:][: len(block), : block.shape[1]])
+        with pytest.raises(ValueError, match="read-only"):
+            block -= 100
+
+    service = Service(kind)
+    table = Table(service, service.manifest)
+    table[:5, :5][:] = 0
+    assert len(list(table.each_block(centre))) == len(table.bands)
+    assert np.array_equal(table[:], service.entries)
+
+
+@pytest.mark.parametrize("path", ["uncached"], indirect=True)
+def test_sorting_the_ids_that_were_handed_out_changes_no_saved_label(path):
+    service = Service(shape=(2, 2))
+    ids = {"row_samples": ["b", "a"], "column_samples": ["d", "c"]}
+    table = Table(service, service.manifest.model_copy(update=ids, deep=True))
+    table.row_samples.sort()
+    table.column_samples.sort()
+    table.save(path)
+    saved = json.loads(Path(f"{path}.json").read_text())
+    assert (saved["row_samples"], saved["column_samples"]) == (["b", "a"], ["d", "c"])
 
 
 def test_the_draft_of_a_table_is_no_draft_of_its_transpose_though_their_tiles_are_the_same(path):

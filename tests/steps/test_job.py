@@ -73,6 +73,8 @@ def test_a_job_gives_the_bits_of_one_process(client, missing, scheme):
     assert np.array_equal(others.scores, expected[:, 1:]) and np.array_equal(
         others.call_rates, expected[:, 0]
     )
+    handed_out = found.scores, found.loadings, found.eigenvalues, found.residuals, others.call_rates
+    assert not any(each.flags.writeable for each in handed_out)  # N3001
     loadings = (job := client.job(others.outline.job)).info.b
     job.delete()
     wait_until(lambda: loadings not in [each.id for each in client.cohorts()], "the stored loadings to go")

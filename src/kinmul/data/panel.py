@@ -52,26 +52,6 @@ class Panel:
     unread: Generator[Slab, None, None] | None = None
 
 
-class Versions:
-    """Remembers which version each of some files is, so that no cohort is a mixture of two."""
-
-    def __init__(self, paths: Iterable[Path]) -> None:
-        self._seen = {path: self._version(path) for path in paths}
-
-    def refuse_change(self) -> None:
-        for path, version in self._seen.items():
-            if self._version(path) != version:
-                raise bad_file(path, "changed while it was being read; try again once nothing writes to it")
-
-    @staticmethod
-    def _version(path: Path) -> tuple[int, int, int] | None:
-        try:
-            status = path.stat()
-        except OSError:
-            return None
-        return status.st_ino, status.st_size, status.st_mtime_ns
-
-
 def unusable(report: dict[str, int]) -> int:
     """How many markers --drop-unusable left out."""
     return sum(report.get(f"dropped_{flaw}", 0) for flaw in get_args(Flaw) if flaw != "negative_position")

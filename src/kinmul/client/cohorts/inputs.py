@@ -81,8 +81,7 @@ def _paired(sides: Sequence[Source], reading: Reading) -> list[Source]:
         return list(pair(sides[0], sides[1], reading))
     except Refused:
         for side in sides:
-            if side.last_check:
-                side.last_check()
+            side.last_check()
         raise
 
 

@@ -156,8 +156,7 @@ class Uploader:
         try:
             ids.send(self._service, upload.id, completion.ids, self._id_blocks)
             self._send_all(upload, progress)
-            if self._source.last_check:
-                self._source.last_check()
+            self._source.last_check()
             return self._complete(upload, completion)
         except Refused:
             abandon(self._service, upload)

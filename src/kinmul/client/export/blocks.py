@@ -32,6 +32,7 @@ class Writer(Protocol):
     """
 
     takes_whole_bands: bool  # one after another, and not single blocks in any order
+    seals: Seals  # of the blocks in its file. The writer makes and discards both together
 
     def put(self, stored: bytes, places: Sequence[Bands]) -> list[str]:
         """Writes a tile to these places, its own or its mirror image's. Returns each block's hash."""
@@ -92,7 +93,7 @@ class _Waiting:
 class Blocks:
     def __init__(self, tiling: Tiling, writer: Writer, draft: Path) -> None:
         self.tiling, self.writer, self._waiting = tiling, writer, _Waiting(draft.parent)
-        self._seals = Seals(draft.with_name(f"{draft.name}.seals"), tiling)
+        self._seals = writer.seals
         self._tile_at = {place: tiling.locate(place)[0] for place in tiling.bands}  # row by row
         self._tiles = len(set(self._tile_at.values()))
         self._held: dict[Bands, str] = {}  # the digest of the tile at each place that is filled
@@ -102,10 +103,6 @@ class Blocks:
         self._fetches_ahead = shutil.disk_usage(draft.parent).free > tiling.outline.size_bytes // 2
         tile_bytes = 4 * math.prod(tiling.tile_shape)
         self._threads = min(MOST_THREADS, threads_for(0)) if tile_bytes >= THREADED_TILE_BYTES else 0
-
-    def close(self) -> None:
-        self._seals.close()
-        self.writer.close()
 
     def show(self, progress: Progress | None) -> None:
         if progress:

@@ -97,7 +97,7 @@ class Draft:
         if self._round:
             self._round.close()  # which waits for the threads that write
         if self._blocks:
-            self._blocks.close()
+            self._blocks.writer.close()
         self._round = self._blocks = None
 
     def _open(self, outline: models.Outline) -> Blocks:

@@ -22,6 +22,7 @@ from numpy.typing import NDArray
 
 from kinmul import disks
 from kinmul.analyses.storage import compress_tile, expand_tile
+from kinmul.client.export.seals import Seals
 from kinmul.client.tiles.tiling import Bands, Tiling
 from kinmul.data.threads import reserve
 from kinmul.errors import Refused
@@ -51,7 +52,7 @@ class NpyWriter:
         if not is_resumed:
             path.unlink(missing_ok=True)
             path.touch()
-        in_memory = sys.platform == "linux" and disks.filesystem(path).kind in disks.IN_MEMORY
+        in_memory = disks.is_in_memory(path)
         self.takes_whole_bands = not in_memory  # a disk is slow to write a tile's short rows one by one
         with path.open("r+b") as file:
             needed = layout.size - 512 * getattr(path.stat(), "st_blocks", 0)
@@ -69,6 +70,7 @@ class NpyWriter:
             self._bands = _MappedBands(path, layout, in_memory)
         else:
             self._bands = _BufferedBands(path, layout, is_resumed)
+        self.seals = Seals(path, tiling, is_resumed=is_resumed)
 
     def put(self, stored: bytes, places: Sequence[Bands]) -> list[str]:
         shape, as_stored = self._tiling.outline.chunk_shape, None
@@ -109,6 +111,7 @@ class NpyWriter:
 
     def close(self) -> None:
         self._bands.close()
+        self.seals.close()
 
     def _block(self, place: Bands, *, writing: bool) -> Entries:
         band = self._bands.open(place[0], writing).view("<i4").reshape(-1, self._tiling.shape[1])
@@ -138,6 +141,7 @@ class _Layout:
 class _BufferedBands:
     """A band is filled in a buffer, which is written at once and then serves a later band.
 
+    A buffer always begins as what the file holds there, so no entry of its last band can be hashed or saved.
     One thread does all reading and writing, so two bands that share a page cannot undo each other's part.
     """
 
@@ -160,6 +164,8 @@ class _BufferedBands:
                 buffer = self._spare.pop() if self._spare else reserve(self._size)
                 if band in self._in_file:
                     self._disk.submit(self._read, pages.start, buffer[: len(pages)]).result()
+                else:
+                    buffer.fill(0)
                 self._buffers[band] = buffer
             if writing:
                 self._changed.add(band)

@@ -16,7 +16,11 @@ _LINE = re.compile(rb"(\d{1,9}) (\d{1,9}) ([0-9a-f]{64})")
 
 
 class Seals:
-    def __init__(self, path: Path, tiling: Tiling) -> None:
+    def __init__(self, draft: Path, tiling: Tiling, *, is_resumed: bool) -> None:
+        """Opens the seals beside a draft. A draft that is begun afresh has none."""
+        path = draft.with_name(f"{draft.name}.seals")
+        if not is_resumed:
+            path.unlink(missing_ok=True)
         self._cut, self._file = tiling._cut, path.open("a+b", buffering=0)
         lines = _LINE.findall(path.read_bytes())
         self.earlier = {(int(row), int(column)): seal.decode() for row, column, seal in lines}  # the latest

@@ -10,6 +10,7 @@ from typing import Any
 from kinmul import disks
 from kinmul.analyses.storage import compress_tile, expand_tile
 from kinmul.client.export.destinations import ZARR_METADATA
+from kinmul.client.export.seals import Seals
 from kinmul.client.tiles.tiling import Bands, Tiling
 from kinmul.data.chunks import digest
 
@@ -21,6 +22,7 @@ class ZarrWriter:
 
     def __init__(self, folder: Path, tiling: Tiling) -> None:
         self._folder, self._tiling = folder, tiling
+        self.seals = Seals(folder, tiling, is_resumed=folder.is_dir())
         chunks = set(map(self._chunk, tiling.bands))
         rows = {chunk.parent for chunk in chunks}
         _remove_all_but(folder, chunks, {folder, folder / "c", *rows})
@@ -54,7 +56,7 @@ class ZarrWriter:
         xarray_view.add(self._folder, metadata)
 
     def close(self) -> None:
-        pass
+        self.seals.close()
 
     def _chunk(self, place: Bands) -> Path:
         return self._folder / "c" / str(place[0]) / str(place[1])

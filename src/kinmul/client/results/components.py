@@ -91,7 +91,10 @@ class Scores(StoredResult):
             return np.frombuffer(expand(data), "<f4").reshape(-1, width)
 
         tiles = list(self.each_tile(range(self.outline.grid[0]), rows))
-        return Answer.of_tiles(tiles, self._summary_rows, self.shape[0], self.outline.chunk_shape[0])
+        answer = Answer.of_tiles(tiles, self._summary_rows, self.shape[0], self.outline.chunk_shape[0])
+        for table in answer.summary, answer.by_sample, answer.by_marker:
+            table.flags.writeable = False  # the user gets views of them, and `save` reads them later
+        return answer
 
 
 class Projections(Scores):

@@ -9,7 +9,8 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
-from functools import partial
+from copy import copy
+from functools import cached_property, partial
 from itertools import chain, cycle, islice
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, Self, TypeVar, cast
@@ -128,10 +129,10 @@ class _Matrix(_Described):
         """The sample IDs, if the cohort's files had any."""
         return self.row_samples
 
-    @property
+    @cached_property
     def families(self) -> list[str] | None:
         """The family IDs, if the cohort's files had any."""
-        return self.labelled.row_families
+        return copy(self.labelled.row_families)
 
 
 class RelationshipMatrix(_Matrix, TiledMatrix[np.float64]):
@@ -177,7 +178,7 @@ class RelationshipMatrix(_Matrix, TiledMatrix[np.float64]):
     def undefined_entries(self) -> NDArray[np.int64]:
         """Returns, for each sample, how many entries of its row are NaN. It may download the matrix."""
         count_undefined([self])
-        return cast(NDArray[np.int64], self._undefined)
+        return np.array(self._undefined)
 
     def each_block(
         self, use: Callable[[int, int, NDArray[np.float64]], R], progress: Progress | None = None
@@ -186,6 +187,7 @@ class RelationshipMatrix(_Matrix, TiledMatrix[np.float64]):
 
         Args:
             use: Is called on several threads with a block's first row, its first column and its entries.
+                The entries are read-only, so copy them to change them.
             progress: Is called with the number of tiles read, and their total.
         """
         return super().each_block(lambda top, left, block: use(top, left, self._warn_of_nan(block)), progress)
@@ -393,7 +395,7 @@ class SparseRelationshipMatrix(_Matrix):
             )
         if self._undefined is None:
             deque(self._parts(None), maxlen=0)
-        return cast(NDArray[np.int64], self._undefined)
+        return np.array(self._undefined)
 
     def to_pandas(self) -> "pandas.DataFrame":
         """The same records as a DataFrame, whose rows and columns are numbers from 0. It needs pandas."""
@@ -469,7 +471,7 @@ def frame_labels(
     """The IIDs of the rows, or of the columns. With `families`, or if one repeats, pairs of FID and IID."""
     import pandas
 
-    samples = (result.row_samples, result.column_samples)[side]
+    samples = (result.labelled.row_samples, result.labelled.column_samples)[side]
     if not (families or (result.ids[side].families and samples and len(set(samples)) < len(samples))):
         return samples
     *fids, iids = result.identities(*([None, []], [[], None])[side])[side].values()

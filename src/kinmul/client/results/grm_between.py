@@ -43,7 +43,7 @@ class _Between(grm._Described):
         """
         if self._undefined is None and grm._has_missing(self):
             self._read_all()
-        return np.zeros(sum(self.shape), np.int64) if self._undefined is None else self._undefined
+        return np.zeros(sum(self.shape), np.int64) if self._undefined is None else self._undefined.copy()
 
     def _read_all(self) -> None:
         raise NotImplementedError

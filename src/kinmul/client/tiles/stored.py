@@ -6,6 +6,7 @@ import math
 import warnings
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from copy import copy
 from functools import cached_property
 from itertools import chain
 from typing import TypeVar, cast
@@ -92,15 +93,15 @@ class Described:
         """The numbers of samples in the first cohort and in the second."""
         return Tiling(self.outline).shape
 
-    @property
+    @cached_property
     def row_samples(self) -> list[str] | None:
         """The first cohort's sample IDs, if its files had any."""
-        return self.labelled.row_samples
+        return copy(self.labelled.row_samples)  # so that sorting it changes no label of a saved file
 
-    @property
+    @cached_property
     def column_samples(self) -> list[str] | None:
         """The second cohort's sample IDs, if its files had any."""
-        return self.labelled.column_samples
+        return copy(self.labelled.column_samples)
 
     @property
     def provenance(self) -> Provenance:

@@ -62,6 +62,7 @@ class TiledMatrix(StoredResult, Tiling, Generic[S]):
 
         Args:
             use: Is called on several threads with a block's first row, its first column and its entries.
+                The entries are read-only, so copy them to change them.
             progress: Is called with the number of tiles read, and their total.
         """
         height, width = self.tile_shape
@@ -113,6 +114,7 @@ class TiledMatrix(StoredResult, Tiling, Generic[S]):
 
         def expand(number: int, data: bytes) -> list[R]:
             entries = self._expand(data)
+            entries.flags.writeable = False  # its mirror image and later reads get the same memory
             if keep:
                 self._keep(number, entries)
             return serve(number, entries)

@@ -125,7 +125,7 @@ def settle_calls(source: Source, reading: Reading) -> Source:
             )
 
     if reading.read_once and counts.can_wait():
-        return replace(source, read=counts.read, last_check=refuse_if_merged)
+        return replace(source, read=counts.read, last_checks=(*source.last_checks, refuse_if_merged))
     refuse_if_merged()
     return source
 

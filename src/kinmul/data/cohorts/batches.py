@@ -73,7 +73,10 @@ def stacked(parts: Sequence[Source]) -> Source:
         ]
         return np.concatenate(rows) if rows[1:] else rows[0]
 
-    return replace(parts[0], samples=end, read=read, missing="pairwise", labels=SourceLabels())
+    checks = tuple(dict.fromkeys(check for part in parts for check in part.last_checks))
+    return replace(
+        parts[0], samples=end, read=read, missing="pairwise", labels=SourceLabels(), last_checks=checks
+    )
 
 
 def joined(parts: Sequence[Source]) -> Source:

@@ -11,8 +11,9 @@ from kinmul.data import tallies
 from kinmul.data.chunks import row_bytes
 from kinmul.data.cohorts.view import Numbers
 from kinmul.data.packing import MISSING, count_by_sample, pack
-from kinmul.data.panel import SLAB_BYTES, RowReader, Slab, Versions
+from kinmul.data.panel import SLAB_BYTES, RowReader, Slab
 from kinmul.data.threads import in_order, threads_for
+from kinmul.data.versions import Versions
 
 _UNKNOWN = -1
 # One thread tallies a stripe of samples over a run of markers, which it reads a few at a time.
@@ -22,7 +23,7 @@ _STRIPE, _RUN, _READ = 1 << 16, 2040, 255
 class FileCounts:
     def __init__(self, paths: Sequence[Path], slabs: Iterable[Slab], samples: int, rows: Numbers) -> None:
         """Goes through the slabs, which checks the files, and counts them over `rows` on the way."""
-        self._versions, counter = Versions(path.absolute() for path in paths), _Counter(samples, rows)
+        self._versions, counter = Versions(paths), _Counter(samples, rows)
         # A row of a .pgen file can only be read whole.
         self._stripe = _STRIPE if all(path.suffix == ".bed" for path in paths) else max(_STRIPE, samples)
         numbers: dict[RowReader, int] = {}

@@ -44,8 +44,8 @@ class Source:
     may_be_centred: bool = False  # it is an array of only 0 and 1, and nobody has said how that is coded
     # By chromosome, the positions of markers that the files list and that were not kept.
     left_out: Mapping[str, Sequence[int]] = field(default_factory=dict)
-    # Raises a refusal that `Reading.read_once` has put off. It is quick once all rows have been read.
-    last_check: Callable[[], None] | None = None
+    # Each may refuse the cohort once all its rows have been read, as when its file has changed meanwhile.
+    last_checks: tuple[Callable[[], None], ...] = ()
 
     def __post_init__(self) -> None:
         if self.missing not in get_args(Missing):
@@ -74,6 +74,10 @@ class Source:
             with _COUNTING:  # every thread finds some, and one pass over the cohort serves them all
                 raise refuse_missing(self.name, *self._missing_calls)
         return rows
+
+    def last_check(self) -> None:
+        for check in self.last_checks:
+            check()
 
     def spans(self) -> Iterator[tuple[int, int]]:
         """Yields the range of samples (lo, hi) of each input chunk."""

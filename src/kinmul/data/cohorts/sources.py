@@ -24,7 +24,8 @@ from kinmul.data.labels import (
     recorded_autosomes,
     refuse_control_characters,
 )
-from kinmul.data.panel import Versions
+from kinmul.data.rows.transposed import Transposed
+from kinmul.data.versions import Contents, Versions
 from kinmul.errors import Refused
 
 Genotypes = Location | Sequence[Location] | Matrix | Sequence[Sequence[float]] | Source
@@ -72,14 +73,16 @@ def only_autosomes(source: Source) -> Source:
 def _read_files(paths: list[Path], reading: Reading) -> Source:
     name = str(paths[0]) + (f" with {len(paths) - 1} more files" if paths[1:] else "")
     arrays = paths[0].suffix == ".npy"
-    versions = Versions([each for path in paths for each in files.parts_of(path)])
+    parts = [each for path in paths for each in files.parts_of(path)]
+    versions, contents = Versions(parts), Contents(parts)
     in_doubt = arrays and reading.minus_one is None and may_be_centred(name, map(npy.as_stored, paths))
     rows, labels, steps, left_out, columns = (
         (npy.read(paths, name, centred=reading.minus_one == "genotype"), SourceLabels(), [], {}, None)
         if arrays
         else read_panels(paths, name, reading)
     )
-    versions.refuse_change()
+    is_read = isinstance(rows, Transposed)  # or else its rows are read from the files as they are wanted
+    (contents if is_read else versions).refuse_change()
     if quoted := next((each.chromosome for each in labels.markers or () if '"' in each.chromosome), None):
         raise Refused(
             "bad-input",
@@ -94,6 +97,7 @@ def _read_files(paths: list[Path], reading: Reading) -> Source:
         "report": {what: count for step in steps for what, count in step.counts.items()},
         "steps": tuple(steps),
         "left_out": left_out,
+        "last_checks": () if is_read else (contents.refuse_change,),
     }
     if isinstance(rows, FileView):
         source: Source = View.of(rows.whole, rows.rows, **described)

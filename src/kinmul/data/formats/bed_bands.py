@@ -22,10 +22,11 @@ from kinmul.arithmetic.kernel import Packed
 from kinmul.data.chunks import chunk_rows, row_bytes
 from kinmul.data.formats.bed import Rows, read_calls
 from kinmul.data.native import library
-from kinmul.data.panel import RowReader, Slab, Versions, bad_file, slab_markers
+from kinmul.data.panel import RowReader, Slab, bad_file, slab_markers
 from kinmul.data.rows import transposed
 from kinmul.data.rows.transposed import Transposed
 from kinmul.data.threads import in_order, reserve, threads_for
+from kinmul.data.versions import Versions
 
 BAND_BYTES, LARGEST_BAND_BYTES = 64 << 20, 512 << 20
 MOST_BANDS = 128  # of files beyond 8 GiB, whose scratch file would be far harder to spare than that memory
@@ -73,7 +74,7 @@ def are_cached(paths: Sequence[Path]) -> bool:
 
 def rows_of(paths: Sequence[Path], slabs: Iterable[Slab], kept: NDArray[np.int64]) -> "Bands | Transposed":
     """Goes through the slabs. If they have calls, that brings the files into the system's cache."""
-    versions = Versions(path.absolute() for path in paths)
+    versions = Versions(paths)
     found = [(slab.place, slab.calls.size > 0) for slab in slabs if slab.place and slab.markers]
     if not found:
         return Transposed([], len(kept))

@@ -10,9 +10,10 @@ from numpy.typing import NDArray
 from kinmul.arithmetic.kernel import Packed
 from kinmul.data.chunks import row_bytes
 from kinmul.data.formats.arrays import ArrayRows
-from kinmul.data.panel import NO_MARKERS, SLAB_BYTES, Versions, bad_file, slab_markers
+from kinmul.data.panel import NO_MARKERS, SLAB_BYTES, bad_file, slab_markers
 from kinmul.data.rows.transposed import Transposed
 from kinmul.data.threads import in_order, threads_for
+from kinmul.data.versions import Versions
 
 
 def read(paths: Sequence[Path], name: str, *, centred: bool) -> ArrayRows | Transposed:
