@@ -18,6 +18,9 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
+| N3002 | [A file that changes through a map is uploaded as a mixture](N3002-a-file-changed-through-a-map-is-uploaded-as-a-mixture.md) | a testing model |
+| N3001 | [A result hands out its own memory](N3001-a-result-hands-out-its-own-memory.md) | a testing model |
+| N3000 | [A resumed .npy has wrong entries](N3000-a-resumed-npy-has-wrong-entries.md) | a testing model |
 | N2662 | [An overtaken append can be refused although its batch was appended](N2662-an-overtaken-append-is-refused-though-it-happened.md) | a testing model |
 | N2661 | [The draft of a larger table crashes the next download to that path](N2661-a-larger-tables-draft-crashes-a-download.md) | a testing model |
 | N2660 | [A refusal of `--screen sampled` for lack of memory does not name the screen](N2660-a-refused-sampled-screen-does-not-name-the-screen.md) | a testing model |
