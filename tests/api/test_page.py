@@ -380,6 +380,8 @@ def test_all_pairs_are_searched_and_counted_and_poor_samples_are_named(page: Pag
     assert "york100 (10 calls" in result.warnings()[0] and result.poorly_called()[-1].iid == "york159"
     page.get_by_label("Find a sample").fill("york159")
     expect(page.locator(".pairs tbody tr")).to_have_count(159)
+    page.get_by_label("Find a sample").fill("leeds")
+    expect(page.locator(".pairs .scrolling")).to_have_text("No pair has such a sample.")
     saved = verify_downloads(page, tmp_path, "york.kin0", "york.kin0.json")
     named = json.loads((saved / "york.kin0.json").read_text())["poorly_called"]
     assert named == [each.model_dump() for each in result.poorly_called()]
@@ -494,9 +496,11 @@ def test_each_of_a_jobs_matrices_can_be_shown(page: Page, ann: Caller):
     page.evaluate("(id) => (location.hash = id)", job.id)
     expect(page.locator("#summary")).to_contain_text("The matrices are coding, other.")
     for name in "other", "coding":
-        page.locator("#matrix").select_option(name)
+        page.locator("#matrix").press("ArrowDown" if name == "other" else "ArrowUp")
         low = np.sort(matrices[name][:].ravel())[36]
         expect(page.locator(".scale")).to_contain_text(f"≤ {round(low, 3):g}")
+        expect(page.locator("#matrix")).to_be_focused()
+    expect(page.locator("#downloads")).to_contain_text("whose files only the command writes")
 
 
 def test_a_table_is_submitted_from_the_cohorts_and_downloaded(page: Page, ann: Caller):
@@ -588,6 +592,7 @@ def test_sharing_and_deleting_a_grown_cohort_mean_all_its_versions(page: Page, a
     expect(page.locator("#recipients")).to_contain_text(f"{bob.name} (another version)")
     press(page, "Close")
     press(page, "Delete", newest)
+    page.get_by_label("Delete all 2 versions").check()
     press(page, "Delete", "#ask")
     expect(page.locator("#ask")).to_be_hidden()
     for caller in (ann, bob):

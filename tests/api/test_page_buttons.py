@@ -1,10 +1,12 @@
 """Each of the web page's buttons is pressed after its job or its cohort has changed."""
 
+import pytest
 from playwright.sync_api import Page, expect
 
 from tests import needs
 from tests.api.caller import Caller, genotypes
 from tests.api.test_page import browser, download, page, press, sign_in  # noqa: F401
+from tests.client.support import write_bed
 from tests.cluster import Cluster
 
 # ruff: noqa: F811
@@ -33,6 +35,20 @@ def stored(user: Caller) -> set[str]:
     return {each["id"] for each in user.ask("GET", "/cohorts") if each["user"] == user.name}
 
 
+def some(cohort, samples: int):
+    return cohort.filter(keep=[f"york{nth}" for nth in range(samples)])
+
+
+def going(page: Page) -> list[str]:
+    """The titles of the cohorts that the open question lists."""
+    return [line.rpartition(" (")[0] for line in page.locator("#going li").all_inner_texts()]
+
+
+def confirm_deletion(page: Page) -> None:
+    press(page, "Delete", "#ask")
+    expect(page.locator("#ask")).to_be_hidden()
+
+
 def test_a_cohorts_buttons_act_on_what_its_row_says_now(page: Page, ann: Caller):
     """The list keeps its length, so the row of version 1 stays in its place."""
     client = ann.cluster.connect(ann.token)
@@ -55,7 +71,8 @@ def test_a_cohorts_buttons_act_on_what_its_row_says_now(page: Page, ann: Caller)
         links = page.locator(f"{row(title)} a").evaluate_all("all => all.map(link => link.hash)")
         assert links == [f"#search/{search}", f"#audit/{cohort.id}"]
     press(page, "Delete", row("panel (version 1)"))
-    expect(page.locator("#question")).to_contain_text("panel (version 1), unless a later version has them")
+    assert going(page) == ["panel (version 1)"]
+    expect(page.locator("#going")).to_contain_text("A later version stays, and has these samples too.")
     press(page, "Delete", "#ask")
     expect(page.locator("#ask")).to_be_hidden()
     assert stored(ann) == {second.id}
@@ -79,14 +96,124 @@ def test_a_version_that_came_after_the_question_is_not_deleted(page: Page, ann: 
 
     page.route("**/v1/cohorts/*all_versions*", append_first, times=1)  # after the page's own look
     press(page, "Delete", row("panel (version 3)"))
+    page.get_by_label("Delete all 3 versions").check()
     press(page, "Delete", "#ask")
     expect(page.locator("#ask-error")).to_contain_text("nothing was deleted")
     assert len(stored(ann)) == 4
     press(page, "Keep it")
     press(page, "Delete", row("panel (version 4)"))
+    page.get_by_label("Delete all 4 versions").check()
     press(page, "Delete", "#ask")
     expect(page.locator("#ask")).to_be_hidden()
     assert not stored(ann)
+
+
+@pytest.mark.filterwarnings("ignore:--keep left out")
+def test_delete_takes_exactly_what_it_lists(page: Page, ann: Caller, tmp_path):
+    client = ann.cluster.connect(ann.token)
+    crop = [client.upload(write_bed(tmp_path / "york.bed", genotypes(20)), "crop")]
+    for seed in range(21, 25):
+        crop.append(client.append(crop[-1], write_bed(tmp_path / f"b{seed}-.bed", genotypes(seed))))
+    ann.ask("PATCH", f"/cohorts/{crop[2].id}", name="frozen")
+    scratch, named, once_named = (some(crop[4], n) for n in (5, 6, 7))
+    of_scratch, of_first = some(scratch, 4), some(crop[0], 3)
+    for cohort in once_named, named:
+        ann.ask("PATCH", f"/cohorts/{cohort.id}", name="kept")
+    sign_in(page, ann.token)
+    page.get_by_role("link", name="Cohorts").click()
+
+    def delete(cohort, *also, all_versions: bool = False) -> None:
+        before, rows = stored(ann), page.locator("#cohorts tbody tr")
+        expect(rows.filter(has_text=cohort.id)).to_have_count(1)
+        titles = {
+            each.id: rows.filter(has_text=each.id).locator("strong").inner_text() for each in (cohort, *also)
+        }
+        press(page, "Delete", f"#cohorts tr:has-text('{cohort.id}')")
+        if all_versions:
+            page.get_by_label("versions that have no other name").check()
+        assert sorted(going(page)) == sorted(set(titles.values()))
+        confirm_deletion(page)
+        assert before - stored(ann) == titles.keys()
+        expect(rows.filter(has_text=cohort.id)).to_have_count(0)
+
+    delete(crop[4], scratch, of_scratch)
+    delete(crop[2], crop[0], crop[1], crop[3], of_first, all_versions=True)
+    assert stored(ann) == {named.id, once_named.id}
+
+
+def test_a_filtered_cohort_that_came_after_the_question_is_not_deleted(page: Page, ann: Caller, tmp_path):
+    client = ann.cluster.connect(ann.token)
+    cohort = client.upload(write_bed(tmp_path / "york.bed", genotypes(25)), "panel")
+    open_cohorts(page, ann, "panel")
+    press(page, "Delete", row("panel"))
+    filtered = some(cohort, 5)
+    press(page, "Delete", "#ask")
+    expect(page.locator("#ask-error")).to_contain_text("nothing was deleted")
+    assert stored(ann) == {cohort.id, filtered.id}
+
+
+def test_a_version_that_was_outgrown_meanwhile_is_not_shared(page: Page, ann: Caller, bob: Caller):
+    client = ann.cluster.connect(ann.token)
+    versions = [client.upload(genotypes(26), "study")]
+
+    def append(route=None) -> None:
+        versions.append(client.append(versions[-1], genotypes(26 + len(versions))))
+        if route:
+            route.continue_()
+
+    def share(refused: bool) -> None:
+        page.get_by_label("User or group").fill(bob.name)
+        press(page, "Share", "#share")
+        where, text = ("#share-error", "nothing was shared") if refused else ("#recipients", bob.name)
+        expect(page.locator(where)).to_contain_text(text)
+        press(page, "Close")
+
+    open_cohorts(page, ann, "study")
+    press(page, "Share", row("study"))
+    append()
+    share(refused=True)
+    press(page, "Share", row("study (version 2)"))
+    page.route("**/v1/shares/**", append, times=1)  # after the page's own look
+    share(refused=True)
+    assert not [each for each in bob.ask("GET", "/cohorts") if each["user"] == ann.name]
+
+    press(page, "Share", row("study (version 3)"))
+    expect(page.locator("#share-remark")).to_be_empty()
+    share(refused=False)
+    assert bob.ask("GET", "/cohorts/study")["id"] == versions[2].id
+    press(page, "Share", row("study (version 1)"))
+    expect(page.locator("#share-remark")).to_contain_text("This is an earlier version.")
+
+
+def test_a_job_runs_on_an_earlier_version_only_if_that_was_chosen(page: Page, ann: Caller):
+    client = ann.cluster.connect(ann.token)
+    first = client.upload(genotypes(30), "study")
+    open_cohorts(page, ann, "study")
+    press(page, "New job", row("study"))
+    page.get_by_role("radio", name="Table").check()
+    expect(page.locator("#forecast")).to_contain_text("to store")
+    second = client.append(first, genotypes(31))
+    press(page, "Submit")
+    expect(page.locator("#forecast")).to_contain_text(
+        "no job was started. The form now has study (version 2)"
+    )
+    expect(page.locator("[name=a]")).to_have_value(second.id)
+    assert not ann.ask("GET", "/jobs")
+
+    page.locator("[name=a]").select_option(first.id)
+    press(page, "Submit")
+    expect(page.locator("#job h3")).to_have_text("Table of study (version 1)")
+    assert [job["a"] for job in ann.ask("GET", "/jobs")] == [first.id]
+
+
+def test_cancelling_a_job_that_has_ended_meanwhile_says_so(page: Page, ann: Caller):
+    job = ann.finish(ann.upload(genotypes(32), name="york"))
+    running = job | {"state": "running", "ended_at": None}
+    page.route(f"**/jobs/{job['id']}?*", lambda route: route.fulfill(json=running))
+    sign_in(page, ann.token)
+    press(page, "Cancel", "#job")
+    press(page, "Cancel the job")
+    expect(page.locator("#ask-error")).to_contain_text("had already ended, and is done")
 
 
 def test_a_cohort_that_took_the_name_after_the_question_is_not_deleted(page: Page, ann: Caller):
@@ -109,8 +236,10 @@ def test_the_buttons_of_a_job_that_was_watched_to_its_end(
     page.route(f"**/jobs/{job['id']}?*", lambda route: route.fulfill(json=running))
     sign_in(page, ann.token)
     expect(page.locator("#job button")).to_have_text(["Cancel", "Share"])
+    page.locator("#job").get_by_role("button", name="Share").focus()
     page.unroute(f"**/jobs/{job['id']}?*")
     expect(page.locator("#job button")).to_have_text(["Share", "Delete"])
+    expect(page.locator("#job").get_by_role("button", name="Share")).to_be_focused()
 
     press(page, "Share", "#job")
     assert page.locator("dialog[open]").get_attribute("id") == "share"
@@ -128,6 +257,7 @@ def test_the_buttons_of_a_job_that_was_watched_to_its_end(
 
 
 def test_the_buttons_follow_the_chosen_job_and_the_focus_stays(page: Page, ann: Caller):
+    expect(page.get_by_label("Your token")).to_be_focused()
     york, leeds = (ann.finish(ann.upload(genotypes(9), name=name))["id"] for name in ("york", "leeds"))
     sign_in(page, ann.token)
     expect(page.locator("#job h3")).to_have_text("Table of leeds")

@@ -258,6 +258,7 @@ class CohortInfo(ResponseBody):
     has_marker_labels: bool = False
     label_digests: dict[str, str] = {}  # as `protocol/label_digests.py` defines them
     parent: str | None = None  # the cohort that it was derived from
+    had_name: bool = False  # which another cohort has taken. Like a named one, it outlives its parent
     view: bool = False  # workers make its chunks from its parent's, until it is named or shared
     temporary: bool = False  # it holds numbers for a job, such as loadings, and no genotypes
     borrowed_from: str | None = None  # its original, if that is another user's; it goes with that share

@@ -601,6 +601,7 @@ def _info(cohort: CohortRecord, given_any_version: set[str]) -> models.CohortInf
         created_at=cohort.created_at,
         revision=cohort.revision,
         parent=cohort.parent,
+        had_name=cohort.lost_name,
         view=bool(facts.view),
         temporary=cohort.is_temporary,
         borrowed_from=cohort.borrowed_from,

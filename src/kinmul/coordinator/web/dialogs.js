@@ -13,12 +13,13 @@ export async function attempt(errorId, act) {
   }
 }
 
-export function ask(question, answer, act) {
+export function ask(question, answer, act, ...details) {
   const confirm = async () => {
     await act();
     byId("ask").close();
   };
   show("question", question);
+  byId("details").replaceChildren(...details.filter(Boolean));
   show("ask-error");
   show("confirm", answer);
   byId("confirm").onclick = () => attempt("ask-error", confirm);
@@ -27,18 +28,18 @@ export function ask(question, answer, act) {
 
 let shown; // a slow answer about one thing must not fill the dialog of the next
 
-// `path` leads to the cohort or the job.
-export function shareDialog(what, path) {
+// `path` leads to the cohort or the job. `check` is as for `change`, and runs before each new share.
+export function shareDialog(what, path, check, remark) {
   const id = (shown = path).split("/")[1];
-  const changeShare = (method, who) => change(method, `shares/${id}/${encodeURIComponent(who)}`);
+  const changeShare = (method, who, check) => change(method, `shares/${id}/${encodeURIComponent(who)}`, {}, check);
   const endPublic = async () => call(path, { shared: false, revision: (await call(path)).revision }, "PATCH");
-  const line = (who, remark) => {
+  const line = (who, which) => {
     const end = who === "*" ? endPublic : () => changeShare("DELETE", who);
     const takeBack = () => {
       byId("recipient").focus(); // since this button is about to go
       thenList(end);
     };
-    return html("li", {}, who === "*" ? "Every user of the service" : who, remark, button("Take back", id + who, takeBack));
+    return html("li", {}, who === "*" ? "Every user of the service" : who, which, button("Take back", id + who, takeBack));
   };
 
   function thenList(act) {
@@ -55,12 +56,13 @@ export function shareDialog(what, path) {
   byId("share-form").onsubmit = (event) => {
     event.preventDefault();
     thenList(async () => {
-      await changeShare("PUT", byId("recipient").value.trim());
+      await changeShare("PUT", byId("recipient").value.trim(), check);
       event.target.reset();
     });
   };
   byId("share-form").reset();
   show("share-title", `Share ${what}`);
+  show("share-remark", remark && html("p", { class: "warning" }, remark));
   show("recipients");
   byId("share").showModal();
   thenList(async () => show("groups", (await call("groups")).map(({ name }) => html("option", { value: name }))));

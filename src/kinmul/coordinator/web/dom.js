@@ -57,6 +57,14 @@ function update(old, fresh) {
 
 export const show = (id, ...children) => update(byId(id), fill(byId(id).cloneNode(), {}, children));
 
+// If `draw` replaces the button or link that has the focus, the one with the same purpose gets it.
+export function keepingFocus(draw) {
+  const focused = document.activeElement;
+  draw();
+  if (focused.isConnected) return;
+  [...document.querySelectorAll(focused.nodeName)].find((each) => purposeOf(each) === purposeOf(focused))?.focus({ preventScroll: true });
+}
+
 export const when = (time) => new Date(time).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "short" });
 
 // Round numbers for an axis, at most `most` steps apart in all.

@@ -50,16 +50,24 @@ function figure(job, picture, move) {
   return html("div", { class: "heat" }, map, html("div", {}, side));
 }
 
-function chooser(names, chosen, choose) {
-  const select = html("select", { id: "matrix" }, names.map((name) => html("option", {}, name)));
-  select.selectedIndex = chosen;
-  select.addEventListener("change", () => choose(select.selectedIndex));
-  return html("label", {}, "Matrix ", select);
-}
-
-export function heatMap(job, manifest, signal, place, top = 0, left = 0, matrix = 0) {
-  const move = (...corner) => heatMap(job, manifest, signal, place, ...corner, matrix);
-  const names = namesOf(manifest);
-  const choice = names.length ? [chooser(names, matrix, (other) => heatMap(job, manifest, signal, place, top, left, other))] : [];
-  readInto(place, signal, async () => [...choice, figure(job, await shrink(manifest, top, left, signal, matrix), move)]);
+export function heatMap(job, manifest, signal, place) {
+  const [names, picture] = [namesOf(manifest), html("div")];
+  let [corner, matrix, drawing] = [[0, 0], 0, null];
+  function draw() {
+    drawing?.abort(); // or a slower picture of the last matrix could replace this one's
+    drawing = new AbortController();
+    const own = AbortSignal.any([signal, drawing.signal]);
+    readInto(picture, own, async () => [figure(job, await shrink(manifest, ...corner, own, matrix), move)]);
+  }
+  function move(top, left) {
+    corner = [top, left];
+    draw();
+  }
+  function choose({ target }) {
+    matrix = target.selectedIndex;
+    draw();
+  }
+  const chooser = html("label", {}, "The picture shows the matrix ", html("select", { id: "matrix", onchange: choose }, names.map((name) => html("option", {}, name))));
+  place.replaceChildren(...(names.length ? [chooser] : []), picture);
+  draw();
 }

@@ -42,7 +42,11 @@ function code({ scheme, p, q, workers, tolerates }) {
 
 function actions(job, me) {
   const [mine, what] = [job.user === me.name, `“${job.title}”`];
-  const cancel = () => ask(`Stop computing ${what}?`, "Cancel the job", () => call(`jobs/${job.id}/cancel?everyone=${me.admin}`, undefined, "POST"));
+  const stop = async () => {
+    const { state } = await call(`jobs/${job.id}/cancel?everyone=${me.admin}`, undefined, "POST");
+    if (state !== "cancelled") throw new Error(`The job had already ended, and is ${state}. Nothing was changed.`);
+  };
+  const cancel = () => ask(`Stop computing ${what}?`, "Cancel the job", stop);
   const remove = () => ask(`Delete ${what}? This cannot be undone.`, "Delete", () => call(`jobs/${job.id}?key=${freshKey()}`, undefined, "DELETE"));
   return html(
     "div",

@@ -3,7 +3,7 @@
 // The address says what is shown: #JOB, #search/WORDS, #cohorts, #audit or #audit/SUBJECT.
 
 import { call, credentialFor, query } from "./api.js";
-import { byId, html, note, show, when } from "./dom.js";
+import { byId, html, keepingFocus, note, show, when } from "./dom.js";
 import { jobDetails, jobList } from "./jobs.js";
 import { auditList, cohortList } from "./lists.js";
 import { poolMap } from "./pool.js";
@@ -30,6 +30,7 @@ function seldom(path) {
 
 function signedIn(me) {
   byId("sign-in").hidden = Boolean(me);
+  if (!me) byId("token").focus();
   for (const part of document.querySelectorAll("nav, #account, main")) part.hidden = !me;
   show("user", me && `${me.name}${me.admin ? " · all users' jobs" : ""}`);
   byId("user").title = me?.expires_at ? `Your token expires on ${when(me.expires_at)}.` : "";
@@ -130,7 +131,7 @@ async function refresh() {
   if (!sessionStorage.token) return signedIn(null);
   try {
     const draw = document.hidden ? null : await look();
-    if (mine === round) draw?.();
+    if (mine === round && draw) keepingFocus(draw);
   } catch (error) {
     if (mine !== round) return;
     answers.clear();

@@ -55,6 +55,7 @@ function plot(pairs) {
 }
 
 function list(pairs) {
+  if (!pairs.length) return [note("No pair has such a sample.")];
   const row = (pair) => [
     ...samples(pair),
     pair.kinship?.toFixed(4) ?? "–",
@@ -78,8 +79,10 @@ function matching(pairs, wanted) {
 
 function figure(pairs, manifest) {
   const limits = [hasOnlyNewPairs(manifest) && "a new sample", manifest.minimum !== null && `a kinship of at least ${manifest.minimum}`].filter(Boolean);
-  const [total, reaching] = [pairs.length, limits.length ? ` with ${limits.join(" and ")}` : ""];
-  if (!total) return [html("p", {}, `There is no pair${reaching}.`)];
+  const reaching = limits.length ? ` with ${limits.join(" and ")}` : "";
+  if (!pairs.length) return [html("p", {}, `There is no pair${reaching}.`)];
+  const unknown = manifest.minimum === null ? 0 : pairs.filter((pair) => pair.kinship === null).length;
+  const [total, others] = [pairs.length - unknown, unknown ? `, and ${count(unknown)} without a kinship` : ""];
   const part = total > PLOTTED ? ` The plot shows the closest ${count(PLOTTED)}.` : "";
   const plotted = pairs.slice(0, PLOTTED).filter((pair) => pair.kinship !== null);
   const found = Object.groupBy(pairs, (pair) => pair.degree);
@@ -88,7 +91,7 @@ function figure(pairs, manifest) {
   const oninput = ({ target }) => rows.replaceChildren(...list(matching(pairs, target.value.trim())));
   const search = html("input", { type: "search", placeholder: "Find a sample", "aria-label": "Find a sample", oninput });
   return [
-    html("p", {}, `${count(total)} ${total === 1 ? "pair" : "pairs"}${reaching}.${part}`),
+    html("p", {}, `${count(total)} ${total === 1 ? "pair" : "pairs"}${reaching}${others}.${part}`),
     legend(counts.map((degree) => [degree, `${count(found[degree].length)} ${DEGREES[degree]}`])),
     html("div", { class: "pairs" }, plot(plotted), html("div", {}, search, rows)),
   ];

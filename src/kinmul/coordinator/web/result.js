@@ -55,7 +55,8 @@ function downloads(job, manifest) {
   );
   const between = manifest.provenance.plan.reducer.between && (manifest.minimum === null ? ".zarr" : ".tsv");
   const command = html("code", {}, `kinmul fetch ${job.id} --out ./${stem}${between ?? FETCHED[job.reducer] ?? ""}`);
-  return html("div", { id: "downloads" }, html("div", { class: "row" }, buttons), status, note("In a terminal: ", command));
+  const lead = buttons.length ? "In a terminal: " : "This result has several matrices, whose files only the command writes: ";
+  return html("div", { id: "downloads" }, html("div", { class: "row" }, buttons), status, note(lead, command));
 }
 
 // The coordinator makes these sentences by the code that the command uses, so the page has no rules of its own.

@@ -3,11 +3,12 @@
 import { call, freshKey } from "./api.js";
 import { attempt } from "./dialogs.js";
 import { byId, count, duration, failure, html, metric, note, show } from "./dom.js";
-import { titled } from "./versions.js";
+import { titled, versionsOf } from "./versions.js";
 
 const form = byId("new-job");
 let cohorts = [];
 let key; // the same until the form changes, so that submitting twice starts one job
+let sent; // the key that was last submitted, whose job may have been accepted
 let opening = 0; // a list that was asked for at an earlier opening of the form fills nothing
 
 function submission() {
@@ -23,8 +24,10 @@ function offer(label, applies) {
 }
 
 // The service names cohorts as it was asked, by their IDs.
+const withTitles = (message) => message.replace(/c-[0-9a-f]{20}/g, (id) => cohorts.find((cohort) => cohort.id === id)?.title ?? id);
+
 const refusal = ({ message }) => [
-  failure({ message: cohorts.reduce((text, cohort) => text.replaceAll(cohort.id, () => cohort.title), message) }),
+  failure({ message: withTitles(message) }),
   /\W--\w/.test(message) && note("What begins with -- is an option of the command ", html("code", {}, "kinmul"), ", which has more than this form."),
 ];
 
@@ -51,6 +54,20 @@ function offerCohorts(offered) {
   form.elements.b.replaceChildren(html("option", { value: "" }, "itself"), ...cohorts.map(option));
 }
 
+// Refuses once if a chosen cohort was its newest version when the form showed it, and a batch has been appended since.
+// The form then has the newest versions.
+async function requireNotOutgrown() {
+  const [listed, fields] = [titled(await call("cohorts")), [form.elements.a, form.elements.b]];
+  const chosen = fields.map((field) => cohorts.find((cohort) => cohort.id === field.value));
+  const current = chosen.map((cohort) => (cohort?.isNewest && versionsOf(cohort, listed).find((each) => each.version > cohort.version && each.isNewest)) || cohort);
+  const grown = current.find((cohort, side) => cohort !== chosen[side]);
+  if (!grown) return;
+  offerCohorts(listed);
+  fields.forEach((field, side) => (field.value = current[side]?.id ?? ""));
+  await forecast();
+  throw new Error(`A batch was appended meanwhile, so no job was started. The form now has ${grown.title}. Press Submit to use that.`);
+}
+
 // The form has no cohort, and so cannot be submitted, until the list has come with the chosen one in it.
 export function submitDialog(chosen) {
   const mine = ++opening;
@@ -62,14 +79,15 @@ export function submitDialog(chosen) {
     const listed = await call("cohorts");
     if (mine !== opening) return;
     offerCohorts(listed);
-    if (chosen) form.elements.a.value = chosen;
+    if (chosen) form.elements.a.value = chosen.id;
     if (chosen && !form.elements.a.value) throw new Error("That cohort was deleted, or is no longer shared with you.");
+    if (chosen?.isNewest) form.elements.a.value = versionsOf(chosen, cohorts).find((each) => each.isNewest).id; // its row may be seconds old
     forecast();
   });
 }
 
 function explainSilence(error) {
-  if (error.reason && error.reason !== "unavailable") throw error;
+  if (error.reason && error.reason !== "unavailable") throw new Error(withTitles(error.message));
   throw new Error(`It is not known whether the job was accepted (${error.message}). Press Submit again: that cannot start it twice.`);
 }
 
@@ -77,7 +95,10 @@ form.addEventListener("change", forecast);
 form.addEventListener("submit", (event) => {
   event.preventDefault();
   attempt("forecast", async () => {
-    const job = await call("jobs", { ...submission(), key }).catch(explainSilence);
+    const asked = { ...submission(), key };
+    if (asked.key !== sent) await requireNotOutgrown();
+    sent = asked.key;
+    const job = await call("jobs", asked).catch(explainSilence);
     location.hash = job.id;
     byId("search").value = "";
     byId("submit").close();

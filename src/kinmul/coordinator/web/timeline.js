@@ -84,7 +84,7 @@ export function timeline(job, spans) {
       ["multiply", "multiply"],
       spans.some((span) => span.kind === "lead") ? ["lead", "between steps"] : ["decode", "decode"],
       ["check", "check"],
-      ["passed", `passed by: others answered first (${count(passed)} products)`],
+      ["passed", `passed by: others answered first (${count(passed)} ${passed === 1 ? "product" : "products"})`],
       ["lost", "lost or failed"],
     ]),
     first > 0.2 * last && note("Only the latest tasks are drawn. job.timeline() in Python has them all."),

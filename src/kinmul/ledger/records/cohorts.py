@@ -71,6 +71,7 @@ class CohortRecord(msgspec.Struct, frozen=True):
     borrowed_from: str | None  # another user's that it descends from
     batch_digest: str | None = None
     is_temporary: bool = False  # it holds numbers for a job, such as loadings
+    lost_name: bool = False
     lineage: str | None = None  # the ID of its first version, if it has ever had several
     earlier_count: int | None = None  # in a list, `facts` may have only the first and the last of many
 
@@ -104,7 +105,7 @@ def not_withdrawn(derived: str, user: str) -> str:
 
 
 _RECORD = f"""facts, user_name AS user, name, shared, size_bytes, label_digests, touched_at AS created_at,
-    revision, source, parent, borrowed_from, batch_digest, is_temporary,
+    revision, source, parent, borrowed_from, batch_digest, is_temporary, lost_name,
     lineage, earlier_count, {shared_with("id")}"""
 _NAMINGS = "(SELECT namings FROM users WHERE name = %(user)s)"
 _UPLOAD = f"""id, state, samples - shared_samples AS samples, markers, parent, borrowed_from, namings_seen,

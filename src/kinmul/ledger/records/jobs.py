@@ -12,7 +12,7 @@ from kinmul.errors import Refused, Unavailable
 from kinmul.ledger.access.audit import LOG
 from kinmul.ledger.access.sharing import RESULT_IS_SHARED, newest_shared, shared_with
 from kinmul.ledger.database import IN_INDEX_ORDER, PLAN_AFRESH, Database, as_json
-from kinmul.ledger.records.cohorts import VISIBLE
+from kinmul.ledger.records.cohorts import VISIBLE, readable_by
 from kinmul.ledger.records.limits import BACKLOG_BYTES, ONE_AT_A_TIME, WITHIN_QUOTA, over_quota
 from kinmul.ledger.records.ownership import ABANDONED, JobProgress
 from kinmul.ledger.records.room import (
@@ -226,7 +226,12 @@ _COHORTS_HELD = f"""
     = CASE WHEN %(a)s = %(b)s THEN 1 ELSE 2 END"""
 _REQUEST = """id, user_name, key, request_hash, resolved_hash, content, a, b, version, keep_s, a_name, b_name,
     users_clock"""
-_CALLED = "(SELECT coalesce(name, source) FROM cohorts WHERE id = {})"
+# An earlier version goes by the name of the newest that the user may read.
+_CALLED = f"""(SELECT coalesce(c.name, (
+        SELECT name || ' (version ' || 1 + coalesce(c.earlier_count, 0) || ')'
+        FROM (SELECT * FROM cohorts WHERE lineage = c.lineage OFFSET 0) AS versions
+        WHERE {readable_by("%(user)s")} ORDER BY samples DESC LIMIT 1), c.source)
+    FROM cohorts c WHERE c.id = {{}})"""
 _REQUESTED = f"""%(id)s, %(user)s, %(key)s, %(request_hash)s, %(resolved_hash)s, %(content)s, %(a)s, %(b)s,
     %(version)s, %(keep_s)s, {_CALLED.format("%(a)s")}, {_CALLED.format("%(b)s")}, {_CLOCK}"""
 _GRID = "grid_rows, grid_columns, triangle"
