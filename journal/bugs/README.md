@@ -18,6 +18,10 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
+| N3053 | [The page dropped the keyboard's focus, and left some things unsaid](N3053-small-faults-of-the-page.md) | a testing model |
+| N3052 | [The page's form ran a job on an outgrown version, and titled it by a file's name](N3052-the-pages-form-ran-on-an-outgrown-version.md) | a testing model |
+| N3051 | [The page's Delete on the newest version took all versions, and named no filtered cohort](N3051-the-pages-delete-took-every-version.md) | a testing model |
+| N3050 | [The page's Share gave a superseded version, and reported success](N3050-the-page-shared-a-superseded-version.md) | a testing model |
 | N3002 | [A file that changes through a map is uploaded as a mixture](N3002-a-file-changed-through-a-map-is-uploaded-as-a-mixture.md) | a testing model |
 | N3001 | [A result hands out its own memory](N3001-a-result-hands-out-its-own-memory.md) | a testing model |
 | N3000 | [A resumed .npy has wrong entries](N3000-a-resumed-npy-has-wrong-entries.md) | a testing model |
