@@ -18,6 +18,7 @@ from kinmul.net.policy import Budget, Policy, TryAgain
 from kinmul.planning.plan import CohortFacts
 from kinmul.planning.topology import Topology
 from kinmul.pool import agreement
+from kinmul.pool.sessions import WorkerSession
 from kinmul.protocol import numbers
 from kinmul.protocol.tasks import PROTOCOL, CountCalls, Derive
 from kinmul.scheduling.health import Health
@@ -34,7 +35,7 @@ class Workers:
         self.health = Health()
         self.topology = Topology({name[0] for name in answers})
         self.sessions = {
-            name: SimpleNamespace(
+            name: WorkerSession(
                 member=SimpleNamespace(name=name, actor=name, machine=name[0], protocol=PROTOCOL),
                 live=answer is not None,
             )

@@ -122,7 +122,13 @@ async def test_idle_workers_hear_who_is_down_and_a_large_pool_without_further_ca
 async def test_jobs_and_fetches_stop_counting_on_a_silent_worker_while_it_is_still_live(thousand):
     workers, engine = thousand
     told, held = asyncio.Queue(), engine.held["worker-2"]
-    job = Mock(assignment_for=lambda *_, **__: None, load_on=lambda _: None, worker_silent=told.put_nowait)
+    job = Mock(
+        protocol=PROTOCOL,
+        assignment_for=lambda *_, **__: None,
+        load_on=lambda _: None,
+        worker_silent=told.put_nowait,
+    )
+    job.protocol = PROTOCOL
     workers.sessions["worker-2"].tenants["job"] = job
     workers.send("worker-2")
     assert await told.get() == "worker-2"
@@ -198,7 +204,7 @@ async def test_what_many_jobs_decide_in_one_turn_of_the_loop_goes_out_in_one_cal
     made, workers = thousand
     session, before = made.sessions["worker-1"], workers.calls["worker-1"]
     for job in range(10):
-        session.tenants[str(job)] = Mock(assignment_for=Mock(return_value=None))
+        session.tenants[str(job)] = Mock(protocol=PROTOCOL, assignment_for=Mock(return_value=None))
         made.send("worker-1")
     await settle()
     assert workers.calls["worker-1"] == before + 1 and not session.stale

@@ -4,7 +4,7 @@ import pytest
 
 from kinmul.ledger import Ledger, schema
 from kinmul.protocol.tasks import PROTOCOL
-from tests.ledger.desk import Desk
+from tests.ledger.desk import Desk, job_request
 
 
 async def test_a_job_whose_plan_needs_a_later_version_is_left_to_one(desk: Desk, ledger: Ledger):
@@ -25,3 +25,18 @@ async def test_an_unknown_migration_is_borne_only_if_it_names_this_protocol_or_a
     desk.server.sql(f"INSERT INTO migrations VALUES ('999_drops.from{PROTOCOL + 1}.sql')")
     with pytest.raises(schema.SchemaTooNew, match=r"\['999_drops"):
         await desk.open().migrate()
+
+
+@pytest.mark.parametrize(
+    ("version", "protocol", "is_reused"),
+    [("0.3.0+a", 20, False), ("0.3.0+a", 19, True), ("0.3.1+a", 20, True)],
+)
+async def test_a_table_that_an_old_worker_may_have_misread_is_neither_reused_nor_adopted(
+    desk: Desk, ledger: Ledger, version, protocol, is_reused
+):
+    """N2950."""
+    job = await desk.finished(cohort := await desk.cohort())
+    desk.server.sql(f"UPDATE jobs SET version = '{version}', protocol = {protocol}")
+    assert bool((await ledger.jobs.precedents("ann", None, ["c"])).stored) == is_reused
+    assert bool(await ledger.jobs.first_stored("ann", ["c"])) == is_reused
+    assert bool(await ledger.jobs.reuse(job_request(cohort), job)) == is_reused

@@ -15,6 +15,7 @@ from kinmul.ledger.records.ownership import Claim
 from kinmul.planning.census import Census
 from kinmul.planning.steps import plan_steps
 from kinmul.planning.topology import Topology
+from kinmul.pool.sessions import WorkerSession
 from kinmul.pool.spreading import Homes
 from kinmul.protocol.steps import Crew, Lead, Led
 from kinmul.protocol.tasks import PROTOCOL, Address
@@ -35,7 +36,7 @@ class Rig:
         self.homes = Homes([Address(each.name, "", 0) for each in workers])
         fields = {"host": "", "port": 0, "protocol": PROTOCOL, "quarantined": None}
         self.sessions = {
-            each.name: SimpleNamespace(member=SimpleNamespace(name=each.name, actor=each.name, **fields))
+            each.name: WorkerSession(SimpleNamespace(name=each.name, actor=each.name, **fields))
             for each in workers
         }
         self.set_live(live)
@@ -48,8 +49,9 @@ class Rig:
     def sample(self):
         return []
 
-    def views(self, *_):
-        return [replace(each, live=self.sessions[each.name].live) for each in self.workers]
+    def views(self, names=None, rank=0, protocol=0):
+        able = (each for each in self.workers if self.sessions[each.name].speaks(protocol))
+        return [replace(each, live=self.sessions[each.name].live) for each in able]
 
     async def call(self, actor, method, payload, *_):
         await asyncio.sleep(0.001)

@@ -40,12 +40,13 @@ def next_version(folder: Path) -> dict[str, str]:
     for file, names in {
         "protocol/tasks.py": ["Message"],
         "protocol/members.py": ["Member"],
-        "planning/plan.py": ["Plan"],
         "net/calls.py": ["Call", "Answer"],
         "engine/messages.py": ["RosterChanges", "Status"],
     }.items():
         for name in names:
             add_field(file, name)
+    unset = "added: str | msgspec.UnsetType = msgspec.UNSET"  # since a worker refuses what it does not know
+    edit("planning/plan.py", "    pinned: bool = False", f"    {unset}\n    pinned: bool = False")
     columns = (f"ALTER TABLE {table} ADD COLUMN added text;" for table in schema.tables(schema.scripts()))
     (source / f"ledger/migrations/999_next.from{PROTOCOL}.sql").write_text("\n".join(columns))
     return {"PYTHONPATH": str(folder)}

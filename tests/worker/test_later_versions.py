@@ -1,4 +1,4 @@
-"""A later version may add a field to any message."""
+"""A later version may add a field to any message. For plans, see tests/upgrade/test_new_plans.py."""
 
 import importlib
 import inspect
@@ -58,7 +58,7 @@ def test_a_piece_with_new_fields_means_the_same():
 
 
 def test_a_tag_has_the_digest_of_the_plan_as_it_was_sent():
-    sent = msgspec.json.encode(msgspec.to_builtins(PLAN) | {"new": 1})
+    sent = msgspec.json.format(msgspec.json.encode(PLAN))
     context = JobContext("job", 1, sent, Mock())
     assert context.plan == PLAN
     assert context.tag(0, 0, 0, 0).plan == digest(sent) != PLAN.digest

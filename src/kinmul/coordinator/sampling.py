@@ -82,7 +82,9 @@ class Sampler:
             pilot = Pilot(request.a, request.b, request.reducer, answers[0] if answers else None)
             return Call("pilot", pilot, read, self._policy, timeout_s, hold_s=timeout_s)
 
-        question = Question("a sampled screen", call, finding=lambda _: True)
+        question = Question(
+            "a sampled screen", call, finding=lambda _: True, protocol=request.reducer.protocol
+        )
         try:
             async with asyncio.timeout(timeout_s):
                 table = await self._jury.agreed(question)

@@ -121,8 +121,8 @@ class Jury:
         pool, now, heard = self._pool, time.monotonic(), verdicts.domains_heard(())
         others = list(pool.sessions)
         names = dict.fromkeys(chain(question.preferred, _at_random(others), others))
-        live = (each.member for each in map(pool.sessions.get, names) if each and each.live)
-        able = (each for each in live if not question.protocol or each.protocol >= question.protocol)
+        live = (each for each in map(pool.sessions.get, names) if each and each.live)
+        able = (each.member for each in live if not question.protocol or each.speaks(question.protocol))
         if len(verdicts.sides) > 1:
             useful = [each for each in able if asked[each.name] < 2] * (asked.total() < MOST_ANSWERS)
         else:

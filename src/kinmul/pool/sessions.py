@@ -57,6 +57,8 @@ _decode_report = msgspec.msgpack.Decoder(Report).decode
 class Tenant(Protocol):
     """A job that has slots on some workers. Its methods never raise, and a broken job has no assignment."""
 
+    protocol: int  # the least that a worker must speak to read its plan rightly
+
     def load_on(self, name: str) -> Load | None:
         """None if that worker has finished all its tasks."""
 
@@ -91,6 +93,15 @@ class WorkerSession:
     look_at: float = math.inf  # when `Pool.tick` next looks at it
     holdings: tuple[Holding, ...] = ()
     releases: list[Release] = field(default_factory=list)  # to go with its next assignment
+
+    def speaks(self, protocol: int) -> bool:
+        """Whether it reads a plan of this protocol rightly. The pool hides it from every other job."""
+        return self.member.protocol >= protocol
+
+    @property
+    def served(self) -> tuple[Tenant, ...]:
+        """The tenants that may use it. A worker that has been downgraded keeps the others too."""
+        return tuple(each for each in self.tenants.values() if self.speaks(each.protocol))
 
     def backlog_s(self, rank: float = math.inf) -> float:
         """The work on this worker that a job of this rank has to wait for."""
@@ -178,8 +189,10 @@ class Pool:
     def _backlog_s(self, name: str) -> float:
         return self.sessions[name].backlog_s()
 
-    def views(self, names: Iterable[str] | None = None, rank: float = math.inf) -> list[WorkerView]:
-        """Every worker that could take work, whether or not it answers just now."""
+    def views(
+        self, names: Iterable[str] | None = None, rank: float = math.inf, protocol: int = 0
+    ) -> list[WorkerView]:
+        """Every worker that could work on a plan of this protocol, whether or not it answers just now."""
         now = time.monotonic()
         avoided = self._sides if len(self._sides) < FEW_CUT_OFF * len(self.sessions) else {}
         sessions = (
@@ -204,7 +217,7 @@ class Pool:
                 idle=not session.backlog_s(),
             )
             for session in sessions
-            if session.member.protocol in self._protocols
+            if session.member.protocol in self._protocols and session.speaks(protocol)
         ]
 
     def set_members(self, members: Iterable[Member], remembered: Iterable[str] = ()) -> None:
@@ -333,7 +346,7 @@ class Pool:
         return Assignment(self._run_id, session.sequence, hold_s, jobs, releases, pool, absent, down)
 
     async def _exchange(self, session: WorkerSession) -> None:
-        tenants = tuple(session.tenants.values())
+        tenants = session.served
         assignment = self._next_assignment(session, tenants)
         try:
             actor, payload = session.member.actor, _encode(assignment)
@@ -430,7 +443,7 @@ class Pool:
         if live != session.live:
             self._set_live(session, live)
             log.info("%s is %s", member.name, "live" if live else "not live")
-            for tenant in list(session.tenants.values()):
+            for tenant in session.served:
                 tenant.worker_changed(member.name, up=live, for_good=banned)
             if not session.answering:
                 self._announce_absence()

@@ -5,6 +5,7 @@ Neither is a change to apply, so one that is lost, late or repeated does no harm
 
 A task of a systematic code does the same in each stripe of a batch, and its tiles make one segment.
 Fields travel by name and unknown ones are ignored, so that a later version can add one that has a default.
+Only a plan's fields may not be ignored; see `strictly.py`.
 """
 
 from collections.abc import Iterable

@@ -20,6 +20,7 @@ from kinmul.arithmetic import kernel
 from kinmul.check import trial
 from kinmul.config import Config
 from kinmul.data import chunks
+from kinmul.errors import Refused
 from kinmul.integrity.worker_witness import WorkerWitness
 from kinmul.net import calls, http, tls
 from kinmul.planning.memory import MemoryBudget
@@ -37,6 +38,7 @@ from kinmul.protocol.tasks import (
     Hold,
     JobAssignment,
     Load,
+    Outcome,
     Pilot,
     Report,
 )
@@ -245,14 +247,12 @@ class Worker:
             self._equipment.peers.cool_down(peer)
         caller.down = frozenset(assignment.down)
         self._equipment.peers.down = caller.down.intersection(*(each.down for each in self._callers.values()))
-        needs_plan = tuple(
-            each.job for each in assignment.jobs if not self._apply(assignment.coordinator, each)
-        )
+        needs_plan, refused = self._apply_all(assignment)
         for job in self._jobs_of(assignment.coordinator).keys() - {each.job for each in assignment.jobs}:
             self._jobs.pop(job).drop()
-        if not needs_plan and caller.pool.version:  # or it says at once what it lacks
+        if not (needs_plan or refused) and caller.pool.version:  # or it says at once what it lacks
             await self._wait_for_news(assignment, news)
-        outcomes = tuple(
+        outcomes = refused + tuple(
             o for job in self._jobs_of(assignment.coordinator).values() for o in job.outcomes.values()
         )
         caller.told, holdings = self._condition(assignment.coordinator), self._equipment.tiles.holdings()
@@ -292,6 +292,19 @@ class Worker:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(wait_s):
                     await news.wait()
+
+    def _apply_all(self, assignment: Assignment) -> tuple[tuple[str, ...], tuple[Outcome, ...]]:
+        """Returns the jobs whose plans are needed, and an error for each task whose plan is refused."""
+        needs_plan, refused = list[str](), list[Outcome]()
+        for job in assignment.jobs:
+            try:
+                if not self._apply(assignment.coordinator, job):
+                    needs_plan.append(job.job)
+            except Refused as refusal:
+                refused += (
+                    Outcome(job.job, job.epoch, each.id, "error", detail=str(refusal)) for each in job.tasks
+                )
+        return tuple(needs_plan), tuple(refused)
 
     def _apply(self, coordinator: str, assignment: JobAssignment) -> bool:
         """False if the plan is needed first."""

@@ -89,6 +89,7 @@ class OwnedJob:
         self._segment_bytes = segment_bytes
         self._confirm_failure = confirm_failure  # it raises, unless the reason holds
         self.claim = claim
+        self.protocol = claim.plan.protocol
         self.remaining_s = 0.0
         self._pool = pool
         self._ledger = ledger
@@ -130,10 +131,10 @@ class OwnedJob:
         if self._over:
             return
         if self._job is None:
-            if not self._pool.live_count:
+            workers = self._first_workers() if self._pool.live_count else []
+            if not any(each.live for each in workers):
                 return
             claim, self._survey_at = self.claim, now + SURVEY_EVERY_S
-            workers = self._first_workers()
             self._job = JobScheduler(
                 claim.table_id,
                 claim.epoch,
@@ -261,7 +262,7 @@ class OwnedJob:
 
     def _views(self, names: list[str]) -> list[WorkerView]:
         """Former holders count as slow, so that they are asked last."""
-        views, former = self._pool.views(names, self.claim.rank), self.claim.former_holders
+        views, former = self._pool.views(names, self.claim.rank, self.protocol), self.claim.former_holders
         return [msgspec.structs.replace(each, slow=True) if each.name in former else each for each in views]
 
     def _survey(self) -> PoolSeen:
@@ -277,7 +278,8 @@ class OwnedJob:
 
     def _notice_returns(self, job: JobScheduler) -> None:
         for slot in job.state.slots:
-            if not slot.up and (session := self._pool.sessions.get(slot.name)) and session.live:
+            session = None if slot.up else self._pool.sessions.get(slot.name)
+            if session and session.live and session.speaks(self.protocol):
                 session.tenants[self.claim.table_id] = self  # it has a new session if it had left the pool
                 self._note_address(slot.name)
                 # Once the ledger has a quarantine, only an administrator can make that worker live again.
@@ -439,7 +441,8 @@ class OwnedJob:
             claim = self.claim
             done = claim.plan.stripe_count - len(open_stripes(claim.plan, claim.done))
             shown = max(done, claim.stripes_shown)
-            return JobProgress([], shown, "workers: none is answering", cpu_s=claim.cpu_s_shown)
+            lack = "none that answers has been upgraded" if self._pool.live_count else "none is answering"
+            return JobProgress([], shown, f"workers: {lack}", cpu_s=claim.cpu_s_shown)
         slots, earlier = job.state.slots, self.claim.cpu_s_shown
         self._move_rank(job)
         return JobProgress(

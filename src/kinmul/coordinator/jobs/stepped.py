@@ -90,7 +90,8 @@ class SteppedJob:
         """Nothing is archived before the job's end."""
 
     def _is_live(self, name: str) -> bool:
-        return bool((session := self._pool.sessions.get(name)) and session.live)
+        session = self._pool.sessions.get(name)
+        return bool(session and session.live and session.speaks(self.claim.plan.protocol))
 
     async def _staff(self) -> None:
         survey_at = 0.0
@@ -113,6 +114,7 @@ class SteppedJob:
             if (
                 not session
                 or session.member.quarantined
+                or not session.speaks(self.claim.plan.protocol)
                 or name in self._leaders.quarantined
                 or (leader.verdict is not None and session.member.actor != self._heard_from[name])
             ):
@@ -125,9 +127,8 @@ class SteppedJob:
         wanted = 3 * (plan.slots + LEADERS + RESERVE) + 2 * kept_matrix.most_parts(plan)
         usual = [each.name for each in pool.homes.of(plan.a.digest, wanted)]
         # All the others follow, since the plan may rest on the memory of a few.
-        views = pool.views(dict.fromkeys([*usual, *(each.name for each in pool.homes.pool)]), self.claim.rank)
-        able = [each for each in views if pool.sessions[each.name].member.protocol >= plan.protocol]
-        return crew_order(able)
+        names = dict.fromkeys([*usual, *(each.name for each in pool.homes.pool)])
+        return crew_order(pool.views(names, self.claim.rank, plan.protocol))
 
     def _review_crew(self, workers: list[WorkerView]) -> None:
         """Forms the crew once these workers suffice, and anew if many have come or most of it has gone."""

@@ -172,12 +172,14 @@ _ACCEPTED = f"{_RECORDS} AND (j.id = %(id)s OR j.key = %(key)s)"
 _MINE = "id = %(id)s AND NOT deleted AND (%(user)s IS NULL OR user_name = %(user)s)"
 _UNFINISHED = "FROM jobs WHERE active AND user_name = %(user)s"
 _KEY_TAKEN = "EXISTS (SELECT FROM jobs WHERE user_name = %(user)s AND key = %(key)s)"
+# In a rolling upgrade, 0.3.0 could give its new kinds of plan to workers that misread them.
+_MAY_BE_MISREAD = "(t.protocol = 20 AND starts_with(t.version, '0.3.0'))"
 # A repair is no obstacle while the holders may still serve all that it computes.
 _REUSABLE = f"""
     FROM jobs j JOIN jobs t ON t.id = j.table_id
     WHERE j.user_name = %(user)s AND j.state = 'done' AND NOT j.deleted
         AND CASE WHEN t.repairing THEN NOT {lacks_archived("t.id")} ELSE true END
-        AND t.error IS NULL AND NOT t.rounded_twice
+        AND t.error IS NULL AND NOT t.rounded_twice AND NOT {_MAY_BE_MISREAD}
         AND j.accepted_at > (SELECT coalesce(max(at), '-infinity') FROM accepted_losses)
 """
 

@@ -15,6 +15,7 @@ from kinmul.config import Config
 from kinmul.errors import KinmulError, Unavailable
 from kinmul.net import http, tls
 from kinmul.planning.steps import LEADING_SHARE, SHARES_SHARE, leader_bytes
+from kinmul.protocol import strictly
 from kinmul.protocol.members import Member
 from kinmul.protocol.steps import ORPHAN_S, Crew, Dismiss, Lead, Led, Wish
 from kinmul.protocol.tasks import Address
@@ -57,7 +58,7 @@ class StepJobs:
 
     async def handle(self, method: str, payload: bytes) -> bytes:
         if method == "lead":
-            return msgspec.msgpack.encode(await self._lead(msgspec.msgpack.decode(payload, type=Lead)))
+            return msgspec.msgpack.encode(await self._lead(strictly.read_lead(payload)))
         self._drop(msgspec.msgpack.decode(payload, type=Dismiss).job)
         return b""
 

@@ -8,7 +8,6 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Any, NamedTuple
 
-import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -20,7 +19,7 @@ from kinmul.check.freivalds import Sketch
 from kinmul.check.sampled import Draw
 from kinmul.data.chunks import digest
 from kinmul.planning.memory import MemoryBudget, tile_task_bytes
-from kinmul.planning.plan import Plan
+from kinmul.protocol import strictly
 from kinmul.protocol.replies import WHOLE, Piece, Tag
 from kinmul.protocol.tasks import DECODED, Address, Fault
 from kinmul.store.signed import SignedStore
@@ -94,7 +93,7 @@ class JobContext:
     def __init__(self, job: str, epoch: int, plan: bytes, equipment: Equipment, lists: bytes = b"") -> None:
         self.job = job
         self.epoch = epoch
-        self.plan, self._plan_digest = msgspec.json.decode(plan, type=Plan), digest(plan)
+        self.plan, self._plan_digest = strictly.read_plan(plan), digest(plan)
         self.equipment = equipment
         self.roster: dict[int, Address] = {}  # by slot, of the workers that its tasks have named
         self.rank = 0.0
