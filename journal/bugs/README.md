@@ -18,6 +18,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
+| N2950 | [In a rolling upgrade, old workers compute a matrix whose options they do not know](N2950-old-workers-compute-a-new-kind-of-matrix.md) | a testing model |
 | N3053 | [The page dropped the keyboard's focus, and left some things unsaid](N3053-small-faults-of-the-page.md) | a testing model |
 | N3052 | [The page's form ran a job on an outgrown version, and titled it by a file's name](N3052-the-pages-form-ran-on-an-outgrown-version.md) | a testing model |
 | N3051 | [The page's Delete on the newest version took all versions, and named no filtered cohort](N3051-the-pages-delete-took-every-version.md) | a testing model |
