@@ -11,3 +11,5 @@ With 25 ancestries of 25 people each, 61 of 195,000 pairs of strangers did. Vers
 [What PC-Relate takes for ancestry](../what-pc-relate-takes-for-ancestry.md#an-independent-test) derives the numbers.
 
 **Test.** `test_the_faintest_ancestry_that_makes_relatives_is_found_if_enough_share_it` in `tests/pc_relate/test_promise.py`.
+
+**Since then,** such pairs get [the degree `unknown`](N2850-pc-relate-gives-strangers-a-degree.md). Until then only the manual had changed.

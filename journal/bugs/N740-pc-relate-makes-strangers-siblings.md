@@ -8,7 +8,7 @@ Status: fixed. Found by a testing model.
 
 **Fix.** An outlier loses only what it shares with nobody, and a component needs three samples. The command names samples that carry a component nearly alone, and the review names pairs that KING finds far less related. [Analyses of untypical cohorts](../analyses-of-untypical-cohorts.md) has the options. The job has a new version, so no earlier result is reused.
 
-**Since then,** two such people are listed again, and the review names them, while three get a component. [What PC-Relate takes for ancestry](../what-pc-relate-takes-for-ancestry.md) says why.
+**Since then,** two such people are listed again, with [the degree `unknown`](N2850-pc-relate-gives-strangers-a-degree.md), while three get a component. [What PC-Relate takes for ancestry](../what-pc-relate-takes-for-ancestry.md) says why.
 
 **Cost.** The job needs protocol 19.
 

@@ -280,3 +280,33 @@ def test_the_http_api_takes_the_lists_and_refuses_bad_ones(client):
     }.items():
         with pytest.raises(kinmul.Refused, match=why):
             submit(**lists)
+
+
+def test_no_earlier_runs_matrix_stays_among_the_new_ones(run, client):
+    write(data := study(30, 300), Path("a.bed"))
+    last = data.markers[-1].chromosome
+    Path("kept").write_text("\n".join(each.name for each in data.markers if each.chromosome != last))
+    run("grm a.bed --loco --out a")
+    before, jobs = {path: path.read_bytes() for path in Path().glob("a.not*")}, len(client.jobs())
+    said = run("grm a.bed --loco --extract kept --out a", succeeds=False).stderr
+    assert f"a.not{last}.grm.* would stay" in " ".join(said.split()) and len(client.jobs()) == jobs
+    with pytest.raises(kinmul.Refused, match=f"a.not{last}.grm.* would stay"):
+        kinmul.grm("a.bed", client=client, loco=True, extract="kept").save("a", sparse=0.1)
+    assert {path: path.read_bytes() for path in Path().glob("a.not*")} == before
+    run("grm a.bed --by-chr --extract kept --out a")  # whose names cannot be taken for those
+    Path(f"a.not{last}.grm.bin").unlink()
+    run("grm a.bed --loco --extract kept --out a")
+
+
+def test_verify_says_which_matrix_it_has_checked(run, client):
+    data = study(40, 300)
+    for name, rows in ("a", slice(30)), ("b", slice(30, None)):
+        write(data.take(rows), Path(f"{name}.bed"))
+    kinmul.grm("a.bed", client=client, sparse=0.05, method="plink2").save("s")
+    assert "the entries from 0.05 up of the matrix by --method plink2" in run("verify s.grm.sp a.bed").stderr
+    (matrices := kinmul.grm("a.bed", client=client, loco=True)).save("g")
+    matrices[name := next(iter(matrices))].save("renamed")
+    scope = kinmul.verify("renamed.grm.bin", "a.bed").scope
+    assert scope == f"all entries of the matrix {name} by --method gcta"
+    kinmul.grm("a.bed", "b.bed", client, sparse=0.1).save("x.tsv")
+    assert "from 0.1 up" in kinmul.verify("x.tsv", "a.bed", "b.bed").scope

@@ -4,8 +4,8 @@ from collections import Counter
 
 import numpy as np
 
-from kinmul.analyses import review, unrelated
-from kinmul.analyses.kinship import SUPPORT, THIRD_DEGREE
+from kinmul.analyses import unrelated
+from kinmul.analyses.kinship import SUPPORT, THIRD_DEGREE, doubted
 from kinmul.analyses.pc_relate import ADJUSTED_PAIR
 from kinmul.analyses.steps.ancestry import VERSION
 from kinmul.analyses.steps.interface import NoAnswer
@@ -34,8 +34,7 @@ def errors(cohort, version=VERSION):
     relatives = (true >= 0.12) & (fewer_het >= 1000) & (abs(ideal - true) < 0.2 * true)
     right = (found > true / 2**0.5) & (found < true * 2**0.5)
     listed = (found >= THIRD_DEGREE) & (fewer_het * found**2 >= SUPPORT)
-    named = np.zeros(len(pairs), bool)
-    named[listed] = review.king_disagrees(pairs[listed])
+    named = doubted(pairs)
     sorts = {
         "strangers": strangers,
         "false": strangers & listed,

@@ -5,6 +5,7 @@ import json
 import os
 import re
 import shutil
+import signal
 import subprocess
 import sys
 import warnings
@@ -27,7 +28,7 @@ from tests import needs
 from tests.api.test_page import browser, download, page, sign_in  # noqa: F401
 from tests.cli.test_kinship import run  # noqa: F401
 from tests.client.support import object_of, overwrite
-from tests.cluster import running
+from tests.cluster import KINMUL, running
 from tests.examples.test_examples import EXAMPLES
 from tests.examples.test_examples import run as run_example
 from tests.gateway.test_reading import tile_files
@@ -159,6 +160,25 @@ def test_the_commands_and_http_write_what_python_does(cluster, run, here):
     assert listed["degrees"]["parent-child"] == 360 and listed["degrees"]["siblings"] == 60
 
 
+def test_ctrl_c_in_an_earlier_stage_offers_no_job_to_fetch(cluster, client, tmp_path):
+    cohort = client.upload(families(60, 2000, missing=0, seed=next(SEEDS)))
+    words = f"kinship {cohort.id} --method pc-relate --min 0.1 -o {tmp_path / 'a.kin0'}".split()
+    with (
+        cluster.holding(),
+        subprocess.Popen(
+            [*KINMUL, *words],
+            env=os.environ | cluster.env | {"TTY_COMPATIBLE": "1"},  # which shows the job at once
+            stderr=subprocess.PIPE,
+            text=True,
+            preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),
+        ) as command,
+    ):
+        assert any("job j-" in line for line in command.stderr)
+        command.send_signal(signal.SIGINT)
+        said = command.stderr.read()
+    assert command.returncode == 130 and "before PC-Relate was submitted" in said and "fetch" not in said
+
+
 def test_the_matrix_is_twice_the_kinship_in_both_formats(run, here):
     run(f"grm a.bed {OPTIONS} --sparse 0.14 --format saige -o a")
     model, entries = np.loadtxt("a.grm.pcs", usecols=[2, 3, 4]), np.loadtxt("a.grm.sp")
@@ -223,7 +243,51 @@ def test_kinships_that_a_rare_ancestry_distorts_are_named(client):
     calls = rng.binomial(2, rng.beta(3, 3, (2, 9000)).repeat([100, 3], axis=0))
     with pytest.warns(UserWarning, match="share the ancestry of these: 100, 101, 102"):
         assert not len(related(client, calls).read())
-    assert "by over half a degree (1): 100 and 101" in str(related(client, calls[:-1]).review())
+
+
+@pytest.mark.parametrize("count", [None, 0])
+def test_two_strangers_of_a_rare_ancestry_get_no_degree_and_are_named(cluster, client, page, tmp_path, count):
+    rng, named = np.random.default_rng(0), r"by over half a degree \(1\): 100 and 101"
+    calls = rng.binomial(2, rng.beta(3, 3, (2, 9000)).repeat([100, 2], axis=0))
+    with pytest.warns(UserWarning, match=named):
+        (pairs := related(client, calls, pcs=count)).save(out := tmp_path / "a.kin0")
+    text = out.read_text()
+    assert pairs.review().degrees == {"unknown": 1} and text.endswith("\tunknown\n")
+    assert kinmul.verify(out, calls).pairs == 1
+    sign_in(page, cluster.token)
+    page.evaluate("job => location.hash = job", pairs.outline.job)
+    button = page.locator(f'#downloads button[data-about="{pairs.outline.job}"]', has_text=".kin0").first
+    assert download(page, button.inner_text()[2:]).read_text() == text
+    for degree in "second", "siblings":
+        out.write_text(text.replace("unknown", degree))
+        with pytest.raises(kinmul.Corrupt, match="wrong DEGREE"):
+            kinmul.verify(out, calls)
+
+    matrix = kinmul.grm(calls, client, sparse=0.14, method="pc-relate", pcs=count)
+    with pytest.warns(UserWarning, match=named):
+        assert matrix.read()[-2].tolist() == (101, 100, 9000, 2 * pairs.read()["kinship"][0])
+    with pytest.warns(UserWarning, match=named):
+        client.job(matrix.outline.job).result().save(tmp_path / "a")
+    [doubted] = json.loads((tmp_path / "a.grm.json").read_text())["doubted_by_king"]
+    assert [each["row"] for each in doubted] == [100, 101]
+
+
+def test_an_inbred_family_that_passes_for_an_ancestry_is_named_and_can_be_overridden(client, tmp_path):
+    rng = np.random.default_rng(0)
+    strangers = rng.binomial(2, frequencies := rng.uniform(0.1, 0.9, 9000), (151, 9000))
+    parents = rng.binomial(1, strangers[-1] / 2, (2, 8, 9000)) + rng.binomial(1, frequencies, (2, 8, 9000))
+    calls = np.vstack([strangers[:-1], rng.binomial(1, parents / 2).sum(axis=0)])
+    named = re.escape(f"for an ancestry: {', '.join(map(str, range(150, 158)))} (8 samples).") + ".*--train"
+    with pytest.warns(UserWarning, match=named):
+        assert client.job(related(client, calls).outline.job).result().save(tmp_path / "a.kin0") == 0
+    with pytest.warns(UserWarning, match=named):
+        kinmul.grm(calls, client, sparse=0.14, method="pc-relate").save(tmp_path / "a")
+    for name in "a.kin0.json", "a.grm.json":
+        [group] = json.loads((tmp_path / name).read_text())["small_ancestries"]
+        assert [each["row"] for each in group] == list(range(150, 158))
+    overridden = related(client, calls, train=np.arange(158) <= 150)
+    assert len(overridden.read()) == 28 and "for an ancestry" not in str(overridden.warnings())
+    assert "for an ancestry" not in str(related(client, CALLS).warnings())
 
 
 @pytest.mark.parametrize(

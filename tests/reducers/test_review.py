@@ -75,15 +75,17 @@ def test_a_sire_is_not_called_contaminated():
         (CHILD, 0.18, False),
         (CHILD, 0.17, True),
         (CHILD, 0.36, True),
+        ((9000, 1700, 0, 3000, 3000), 0.36, True),
         ((9000, 1200, 600, 3000, 3000), 0.06, True),
         ((9000, 300, 0, 600, 3000), 0.25, False),
     ],
-    ids=["equal", "within", "too low", "too high", "strangers", "an inbred parent"],
+    ids=["equal", "within", "too low", "too high", "no duplicate", "strangers", "an inbred parent"],
 )
 def test_pc_relates_pairs_are_named_if_king_is_half_a_degree_away(counts, kinship, named):
     reviewer = review.Reviewer([AB], (2, 2), 0.0442)
     reviewer.add(np.array([(0, 1, *counts, kinship)], ADJUSTED_PAIR))
     assert rows(reviewer.review([]).doubted_by_king) == [(0, 1)] * named
+    assert ("unknown" in reviewer.review([]).degrees) == named
 
 
 @pytest.mark.parametrize(

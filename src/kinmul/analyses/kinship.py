@@ -8,6 +8,7 @@ Where min(het) is 0 that is −∞, or NaN if the distance is 0 too. Like plink2
 that are below it, so it drops −∞ and keeps NaN.
 """
 
+import math
 from collections.abc import Sequence
 from typing import Self
 
@@ -46,6 +47,7 @@ PARENT_CHILD_IBS0 = 0.01
 SUPPORT = 4
 FIRST_DEGREE_HET = 100  # the least h at which siblings nearly always show an IBS0
 UNRELATED_HET = 256  # the least h at which the second degree's 1/8 would have been supported
+HALF_A_DEGREE = math.sqrt(2)  # as a factor, since each degree halves the kinship
 IDENTICAL_MARKERS = 1000  # at which two inbred strangers do not all agree, unless nearly all are rare
 
 _STEP = 1 << 15  # entries at a time, so that the temporaries stay in the cache
@@ -207,7 +209,7 @@ def six_digits(pairs: NDArray[np.void]) -> NDArray[np.float64]:
 def degrees(pairs: NDArray[np.void]) -> list[str]:
     """The degree of relationship of each PAIR record.
 
-    It is "unknown" if the two samples share too few heterozygous calls to support one.
+    It is "unknown" if the pair is not `supported`, or if it is `doubted`.
     """
     names, numbers = degree_numbers(pairs)
     return list(np.array(names, object)[numbers])
@@ -216,13 +218,8 @@ def degrees(pairs: NDArray[np.void]) -> list[str]:
 def degree_numbers(pairs: NDArray[np.void]) -> tuple[list[str], NDArray[np.intp]]:
     """The names of all degrees, and each record's place among them."""
     value, fewer_het = coefficients(pairs), np.minimum(pairs["het1"], pairs["het2"])
-    with np.errstate(invalid="ignore"):
-        supported = np.where(
-            value >= THIRD_DEGREE, fewer_het * value**2 >= SUPPORT, fewer_het >= UNRELATED_HET
-        )
-    first_degree = (value >= FIRST_DEGREE) & (value < DUPLICATE)
     tests = {
-        "unknown": ~supported | np.isnan(value) | (first_degree & (fewer_het < FIRST_DEGREE_HET)),
+        "unknown": ~_supported(value, fewer_het) | doubted(pairs),
         "duplicate": value >= DUPLICATE,
         "parent-child": (value >= FIRST_DEGREE) & (pairs["ibs0"] < PARENT_CHILD_IBS0 * fewer_het),
         "siblings": value >= FIRST_DEGREE,
@@ -233,6 +230,46 @@ def degree_numbers(pairs: NDArray[np.void]) -> tuple[list[str], NDArray[np.intp]
     return list(tests), np.select(list(tests.values()), range(len(tests)))
 
 
+def supported(pairs: NDArray[np.void]) -> NDArray[np.bool_]:
+    """Whether each pair shares enough heterozygous calls to support its degree."""
+    return _supported(coefficients(pairs), np.minimum(pairs["het1"], pairs["het2"]))
+
+
+def _supported(value: NDArray[np.float64], fewer_het: NDArray[np.integer]) -> NDArray[np.bool_]:
+    with np.errstate(invalid="ignore"):
+        enough = np.where(value >= THIRD_DEGREE, fewer_het * value**2 >= SUPPORT, fewer_het >= UNRELATED_HET)
+    first_degree = (value >= FIRST_DEGREE) & (value < DUPLICATE)
+    return np.asarray(enough & ~np.isnan(value) & ~(first_degree & (fewer_het < FIRST_DEGREE_HET)))
+
+
+def doubted(pairs: NDArray[np.void]) -> NDArray[np.bool_]:
+    """Whether KING contradicts the degree by which PC-Relate relates each pair.
+
+    It does if the two kinships are over half a degree apart, or if only PC-Relate sees a duplicate. KING's is
+    at most 1/2, so that covers every impossible kinship.
+    """
+    if not _is_adjusted(pairs):
+        return np.zeros(len(pairs), bool)
+    king, own = by_king(pairs), pairs["kinship"]
+    apart = (king < own / HALF_A_DEGREE) | (king > own * HALF_A_DEGREE)
+    no_duplicate = (own >= DUPLICATE) & (king < DUPLICATE)
+    return np.asarray((own >= THIRD_DEGREE) & supported(pairs) & (apart | no_duplicate))
+
+
+def by_king(pairs: NDArray[np.void]) -> NDArray[np.float64]:
+    """Returns KING's kinship, as a second opinion on PC-Relate's.
+
+    KING needs no allele frequencies, so a poor model of ancestry does not mislead it. Here it divides by the
+    larger of the two heterozygous counts, which is still right if one of the two samples is inbred.
+    """
+    return _coefficient(4 * pairs["ibs0"] + _ibs1(pairs), np.maximum(pairs["het1"], pairs["het2"]))
+
+
+def are_one_person(pairs: NDArray[np.void]) -> NDArray[np.bool_]:
+    """Whether each pair is a duplicate by its genotypes, even if PC-Relate's kinship is too high for one."""
+    return np.asarray((coefficients(pairs) >= DUPLICATE) & supported(pairs) & (by_king(pairs) >= DUPLICATE))
+
+
 def are_identical_lines(pairs: NDArray[np.void]) -> NDArray[np.bool_]:
     """Whether two samples agree at many markers and have no heterozygous call, so that KING gives NaN."""
     differences = pairs["het1"] + pairs["het2"] + pairs["ibs0"]
@@ -241,8 +278,7 @@ def are_identical_lines(pairs: NDArray[np.void]) -> NDArray[np.bool_]:
 
 def may_be_chance(pairs: NDArray[np.void], markers: int) -> NDArray[np.bool_]:
     """Whether two samples lack at least half of the markers, and share too few to support any degree."""
-    names, numbers = degree_numbers(pairs)
-    few = (2 * pairs["nsnp"] <= markers) & (numbers == names.index("unknown"))
+    few = (2 * pairs["nsnp"] <= markers) & ~supported(pairs)
     return np.asarray(few & ~are_identical_lines(pairs))
 
 

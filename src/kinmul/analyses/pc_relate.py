@@ -13,12 +13,13 @@ from typing import ClassVar, Literal, Self
 
 import numpy as np
 from msgspec import UNSET, UnsetType
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from kinmul.analyses import storage
 from kinmul.analyses.grm import RELATIONSHIP
 from kinmul.analyses.interface import ExactTile
-from kinmul.analyses.kinship import CALLS, PAIR, KinshipReducer
+from kinmul.analyses.kinship import CALLS, PAIR, KinshipReducer, doubted
 from kinmul.arithmetic.kernel.operand import CENTRED, GenotypeCoding
 
 ALL_PAIRS, SECOND_SCREEN = 40, 12  # so many plain products take as long as these
@@ -28,6 +29,8 @@ PAIRS_OF = {"kinship": PAIR, "pc-relate": ADJUSTED_PAIR}  # the records of each 
 # Tiles on the diagonal end in their samples' part of the model, so that a result can be verified by itself.
 # Number 0 says whether the sample trained, and the others are its components.
 SCORE = np.dtype([("row", "<i4"), ("column", "<i4"), ("value", "<f4")])
+# A matrix's tile may end in the entries that are `doubted`, since its records lack KING's counts.
+DOUBTED = np.dtype([("row", "<i4"), ("column", "<i4")])
 
 
 class PcRelate(KinshipReducer, frozen=True, tag="pc-relate"):
@@ -56,9 +59,12 @@ class PcRelate(KinshipReducer, frozen=True, tag="pc-relate"):
 
     def reduce(self, tile: ExactTile) -> NDArray[np.void]:
         """ADJUSTED_PAIR records, in order. A minimum drops the pairs for which no marker counts."""
+        return self._pairs_of(tile)
+
+    def _pairs_of(self, tile: ExactTile) -> NDArray[np.void]:
         assert tile.recounted is not None
         values = _quotients(tile.recounted)
-        kept = slice(None) if self.minimum is None else values >= self.minimum
+        kept = slice(None) if self.minimum is None else values >= self.least_kinship
         pairs = np.empty(len(values := values[kept]), ADJUSTED_PAIR)
         for name, column in zip(PAIR.names or (), tile.recounted.T, strict=False):
             pairs[name] = column[kept]
@@ -68,14 +74,20 @@ class PcRelate(KinshipReducer, frozen=True, tag="pc-relate"):
         return pairs
 
     def laid_out(self, tile: ExactTile) -> NDArray[np.generic]:
-        """Its records, CALLS and SCOREs, without the empty lists at the end."""
+        lists = self._lists(tile)
+        while len(lists) > 1 and not len(lists[-1]):
+            lists.pop()
+        return np.concatenate(list(map(storage.lay_out, lists)))
+
+    def _lists(self, tile: ExactTile) -> list[NDArray[np.void]]:
+        """Its records, CALLS and SCOREs."""
         records = self.reduce(tile)
-        lists = [records, self._calls(tile, records) if self.lists_calls is True else np.empty(0, CALLS)]
+        calls = self._calls(tile, records) if self.lists_calls is True else np.empty(0, CALLS)
+        scores = np.empty(0 if tile.scores is None else tile.scores.size, SCORE)
         if tile.scores is not None:
-            lists.append(scores := np.empty(tile.scores.size, SCORE))
             rows, scores["column"] = np.indices(tile.scores.shape).reshape(2, -1)
             scores["row"], scores["value"] = rows + tile.rows.start, tile.scores.ravel()
-        return np.concatenate([storage.lay_out(each) for each in (lists if len(lists[-1]) else lists[:1])])
+        return [records, calls, scores]
 
     def expected_bytes(self, rows: int, columns: int) -> int:
         return super().expected_bytes(rows, columns) * (2 if self.minimum is None else 1)
@@ -98,6 +110,7 @@ class PcRelateMatrix(PcRelate, frozen=True, tag="pc-relate-grm"):
     """Twice the kinship, as a sparse relationship matrix."""
 
     method: Literal["pc-relate"] = "pc-relate"
+    lists_doubted: bool | UnsetType = UNSET  # whether tiles may end in DOUBTED records, as new plans say
 
     has_diagonal = True
     needs_counts = False
@@ -108,7 +121,16 @@ class PcRelateMatrix(PcRelate, frozen=True, tag="pc-relate-grm"):
         return (self.minimum or 0) / 2
 
     def as_planned(self, *, has_missing: bool) -> Self:
-        return self
+        return replace(self, lists_doubted=True)
+
+    @property
+    def protocol(self) -> int:
+        return 21 if self.lists_doubted else super().protocol
+
+    def _lists(self, tile: ExactTile) -> list[NDArray[np.void]]:
+        pairs = self._pairs_of(tile)
+        wanted = doubted(pairs) & (pairs["row"] != pairs["column"]) & bool(self.lists_doubted)
+        return [*super()._lists(tile), pairs[wanted][["row", "column"]].astype(DOUBTED)]
 
     def reduce(self, tile: ExactTile) -> NDArray[np.void]:
         """RELATIONSHIP records of the diagonal, and of the entries that reach the minimum."""

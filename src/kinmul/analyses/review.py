@@ -1,6 +1,5 @@
 """What a list of pairs says of a study: its degrees, likely swaps, and the estimates that are doubtful."""
 
-import math
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
@@ -10,7 +9,14 @@ from typing import Protocol
 import numpy as np
 from numpy.typing import NDArray
 
-from kinmul.analyses.kinship import DUPLICATE, THIRD_DEGREE, coefficients, degree_numbers
+from kinmul.analyses.kinship import (
+    DUPLICATE,
+    THIRD_DEGREE,
+    are_one_person,
+    coefficients,
+    degree_numbers,
+    doubted,
+)
 from kinmul.data import id_blocks
 from kinmul.data.labels import SourceLabels
 
@@ -22,8 +28,8 @@ _MANY, _TIMES_USUAL = 20, 10
 # Between strangers, a kinship or an entry of a matrix scatters by up to 1 / √markers, and seldom by so many
 # times that.
 SCATTERS = 4
+SMALL_GROUP = 50  # training samples. It decides only which groups are named, and no number of a result
 _CALLS_TO_PROJECT = 1000  # with fewer, chance moves a sample further than an Fst of 0.001 does
-_HALF_A_DEGREE = math.sqrt(2)  # as a factor, since each degree halves the kinship
 _DEGREES = ("duplicate", "parent-child", "siblings", "second", "third", "unrelated", "unknown")
 
 
@@ -41,6 +47,10 @@ class Sample:
     row: int
     fid: str | None
     iid: str
+
+    @classmethod
+    def of(cls, ids: SourceLabels, row: int, cohort: int = 1) -> "Sample":
+        return cls(cohort, row, ids.families[row] if ids.families else None, ids.iid(row))
 
 
 @dataclass(frozen=True)
@@ -80,12 +90,8 @@ class Review:
                 f"IDs that are two people ({_count(swapped)} of the {self.shared_ids:,} that occur twice): "
                 f"{some_of(swapped)}. Their samples may have been swapped."
             )
-        if doubted := [" and ".join(_names(*pair)) for pair in self.doubted_by_king]:
-            lines.append(
-                f"Pairs on which KING disagrees by over half a degree ({_count(doubted)}): "
-                f"{some_of(doubted)}. PC-Relate may be wrong if few training samples share their ancestry. "
-                "KING may be wrong if they are inbred or differ in ancestry."
-            )
+        if self.doubted_by_king:
+            lines.append(f"{describe_doubted(self.doubted_by_king)} Their degree is given as unknown.")
         return lines
 
 
@@ -120,16 +126,11 @@ class Reviewer:
         related = pairs[(values >= THIRD_DEGREE) & (numbers != names.index("unknown"))]
         np.add.at(self._relatives[0], related["row"], 1)
         np.add.at(self._relatives[-1], related["column"], 1)
-        one_person = numbers == names.index("duplicate")
-        if "kinship" in (pairs.dtype.names or ()):
-            doubted = related[king_disagrees(related)]
-            self._doubted += doubted[["row", "column"]][: LISTED - len(self._doubted)].tolist()
-            # PC-Relate alone also gives a duplicate's kinship to relatives of a rare ancestry.
-            one_person[one_person] = _king(pairs[one_person]) >= DUPLICATE
-        alike = ~(values < DUPLICATE)
+        self._doubted += pairs[doubted(pairs)][["row", "column"]][: LISTED - len(self._doubted)].tolist()
+        alike = pairs[~(values < DUPLICATE)]
         for side, axis in (self._sides[0], "row"), (self._sides[-1], "column"):
             id_blocks.prefetch(side.samples, pairs[axis])
-        for pair, same in zip(pairs[alike][["row", "column"]].tolist(), one_person[alike], strict=True):
+        for pair, same in zip(alike[["row", "column"]].tolist(), are_one_person(alike), strict=True):
             if pair in self._namesakes:
                 self._confirmed.add(pair)
             elif same and len(self._duplicates) < LISTED and self._ids_differ(*pair):
@@ -167,10 +168,7 @@ class Reviewer:
         return [(self._sample(0, row), self._sample(last, column)) for row, column in sorted(pairs)[:LISTED]]
 
     def _sample(self, side: int, row: int) -> Sample:
-        families, samples = self._sides[side].families, self._sides[side].samples
-        return Sample(
-            side + 1, row, families[row] if families else None, samples[row] if samples else str(row)
-        )
+        return Sample.of(self._sides[side], row, side + 1)
 
 
 class ChanceEntries:
@@ -220,20 +218,41 @@ class ChanceEntries:
         return " ".join(sentences)
 
 
-def king_disagrees(pairs: NDArray[np.void]) -> NDArray[np.bool_]:
-    """Whether KING's kinship is over half a degree from PC-Relate's, for pairs that have a degree."""
-    king, own = _king(pairs), pairs["kinship"]
-    return np.asarray((king < own / _HALF_A_DEGREE) | (king > own * _HALF_A_DEGREE))
+def describe_doubted(pairs: Sequence[tuple[Sample, Sample]]) -> str:
+    named = [" and ".join(_names(*pair)) for pair in pairs]
+    return (
+        f"Pairs on which KING disagrees by over half a degree ({_count(named)}): {some_of(named)}. PC-Relate "
+        "may be wrong if few training samples share their ancestry. KING may be wrong if they are inbred or "
+        "differ in ancestry."
+    )
 
 
-def _king(pairs: NDArray[np.void]) -> NDArray[np.float64]:
-    """Returns KING's kinship for those of PC-Relate's pairs that have a degree.
+def small_groups(used: NDArray[np.float32]) -> list[list[int]]:
+    """Returns the rows of each group of up to `SMALL_GROUP` training samples that has its own frequencies.
 
-    KING needs no allele frequencies, so a poor model of ancestry does not mislead it. Here it divides by the
-    larger of the two heterozygous counts, which is still right if one of the two samples is inbred.
+    `used` has, for each sample, 1 if it trained and then its orthogonal components. The regression predicts a
+    sample from each training sample with a weight. In a group of k that is 1/k for each member, and else 0.
     """
-    het1, het2, hethet, ibs0 = (pairs[name].astype(float) for name in ("het1", "het2", "hethet", "ibs0"))
-    return np.asarray(0.5 - (4 * ibs0 + het1 + het2 - 2 * hethet) / (4 * np.maximum(het1, het2)))
+    rows = np.flatnonzero(used[:, 0])
+    designs = used[rows].astype(float) / np.sqrt(len(rows))
+    own, groups = np.square(designs).sum(axis=1), []
+    is_open = own * (SMALL_GROUP + 0.5) > 1
+    while used.shape[1] > 1 and is_open.any():
+        leader = np.argmax(own * is_open)
+        members = designs @ designs[leader] >= own[leader] / 2
+        if members.sum() <= SMALL_GROUP and 2 * is_open[members].sum() > members.sum():
+            groups.append(rows[members].tolist())
+        is_open &= ~members
+    return groups
+
+
+def describe_small_groups(groups: Sequence[Sequence[Sample]]) -> str:
+    named = "; ".join(f"{some_of([each.iid for each in group])} ({len(group)} samples)" for group in groups)
+    return (
+        f"Small groups that were each taken for an ancestry: {named}. What a group's members share is not "
+        "counted as kinship, and an inbred family looks the same. If a group is a family, give --train a "
+        "list that has only one of its members. The result's .json file lists them all."
+    )
 
 
 def too_few_to_place(calls: NDArray[np.number], markers: int) -> NDArray[np.bool_]:

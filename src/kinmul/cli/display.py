@@ -77,7 +77,11 @@ class Terminal(Monitor):
         )
 
     def follow(self, job: Job[StoredResult]) -> None:
-        follow(job)
+        if_interrupted = (
+            f"Stopped before PC-Relate was submitted. Job {job.id} only prepares it, and carries on. Run the "
+            "same command again to go on from the stages that are done."
+        )
+        follow(job, if_interrupted=if_interrupted)
 
     def note(self, text: str) -> None:
         remark(f"Note: {text}")
@@ -93,9 +97,9 @@ def showing_warnings() -> Iterator[None]:
         Terminal().note(str(each.message))
 
 
-def follow(job: Job[StoredResult], *, archived: bool = False) -> None:
+def follow(job: Job[StoredResult], *, archived: bool = False, if_interrupted: str = "") -> None:
     """Shows the job until it is done. Ctrl-C leaves it running."""
-    with following(job, archived=archived) as show:
+    with following(job, archived=archived, if_interrupted=if_interrupted) as show:
         # Only `result` returns during a repair that a reader need not wait for.
         wait = job.result if job.info.repairing else job.wait
         wait(archived=archived, watch=show)
@@ -103,7 +107,7 @@ def follow(job: Job[StoredResult], *, archived: bool = False) -> None:
 
 @contextmanager
 def following(
-    job: Job[StoredResult], *, archived: bool = False
+    job: Job[StoredResult], *, archived: bool = False, if_interrupted: str = ""
 ) -> Iterator[Callable[[models.JobInfo], None]]:
     """Shows the job's line, and yields the function that updates it."""
     try:
@@ -128,7 +132,8 @@ def following(
             yield show
     except KeyboardInterrupt:
         remark(
-            f"Detached; job {job.id} carries on. See `kinmul status {job.id}`, "
+            if_interrupted
+            or f"Detached; job {job.id} carries on. See `kinmul status {job.id}`, "
             f"`kinmul fetch {job.id} --out FILE` or `kinmul cancel {job.id}`."
         )
         raise typer.Exit(INTERRUPTED) from None

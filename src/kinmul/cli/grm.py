@@ -20,6 +20,7 @@ from kinmul.client.requests import Computing, deleted_if_refused
 from kinmul.client.results import grm as matrices
 from kinmul.client.results.grm import Format
 from kinmul.client.results.grm_between import CrossMatrix, SparseCrossMatrix
+from kinmul.client.results.grm_groups import refuse_other_groups
 from kinmul.data.cohorts.patterns import in_pattern_order, may_be_one
 from kinmul.data.cohorts.reading import Reading
 from kinmul.errors import Refused
@@ -100,6 +101,8 @@ def grm(
             labels = cohort.labels()
             with deleted_if_refused(request.uploaded):
                 ids = matrices.id_lines(cohort.shape[0], labels.samples, labels.families, format)
+                if lists and lists.names:
+                    refuse_other_groups(out, lists.names, lists.by_chromosome, lists.leave_out)
                 for paths in paths_for(lists.names if lists else []):
                     matrices.check_prefix(paths, cohort.info.digest, method, ids)
         download_matrix(request.submit(), out, format, json)

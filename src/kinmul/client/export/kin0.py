@@ -58,6 +58,7 @@ def notes_of(pairs: Described, poorly_called: Sequence[PoorlyCalled], review: Re
         **({"only_new_pairs": True} if any(new_from(pairs)) else {}),
         "poorly_called": [each.model_dump() for each in poorly_called],
         "review": asdict(review),
+        **pcs.notes_of(pairs),
     }
 
 

@@ -2,16 +2,18 @@
 
 import re
 from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import asdict, dataclass
 from itertools import chain
 from pathlib import Path
 from typing import Any, Self
+from weakref import WeakKeyDictionary
 
 import numpy as np
 
 from kinmul.analyses.grm import RELATIONSHIP
 from kinmul.analyses.kinship import CALLS
 from kinmul.analyses.pc_relate import PAIRS_OF, SCORE
+from kinmul.analyses.review import Sample, describe_small_groups, small_groups
 from kinmul.analyses.steps.pca import MOST_COMPONENTS
 from kinmul.arithmetic.thin.dense import Matrix, Vectors
 from kinmul.client.export import lines
@@ -25,6 +27,7 @@ from kinmul.data.text import read_text, split
 from kinmul.errors import Refused
 
 _EXPECTED = "it should have the columns FID IID PC1 ..., as `kinmul pca` and plink2 write them"
+_USED = WeakKeyDictionary[StoredResult, Vectors]()  # so that an open result is read only once for them
 
 
 @dataclass(frozen=True)
@@ -161,12 +164,34 @@ def terms_of(provenance: Mapping[str, Any]) -> tuple[int, int]:
 
 def used_by(result: StoredResult) -> Vectors:
     """For each sample, 1 if it trained and else 0, its components, and 1 for each group that it is in."""
+    if result in _USED:
+        return _USED[result]
     records = PAIRS_OF.get(result.outline.reducer, RELATIONSHIP)
     columns = 1 + sum(terms_of(result.provenance))
     table = np.empty((result.shape[0], columns), np.float32)
     for *_, scores in result._each_part(records, CALLS, SCORE):
         table[scores["row"], scores["column"]] = scores["value"]
+    _USED[result] = table
     return table
+
+
+def small_groups_of(result: Described) -> list[list[Sample]]:
+    """The small groups for which kinmul has chosen components. Given components are the user's word."""
+    steps = result.provenance["model"]["steps"] if has_model(result) else []
+    if not (isinstance(result, StoredResult) and steps and steps[-1]["step"] == "ancestry"):
+        return []
+    groups = small_groups(used_by(result)[:, : 1 + terms_of(result.provenance)[0]])
+    return [[Sample.of(result.ids[0], row) for row in group] for group in groups]
+
+
+def warnings_of(result: Described) -> list[str]:
+    groups = small_groups_of(result)
+    return [describe_small_groups(groups)] if groups else []
+
+
+def notes_of(result: Described) -> dict[str, object]:
+    groups = [list(map(asdict, group)) for group in small_groups_of(result)]
+    return {"small_ancestries": groups} if groups else {}
 
 
 def write(result: StoredResult, path: Path) -> None:

@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from copy import copy
+from dataclasses import asdict
 from functools import cached_property, partial
 from itertools import chain, cycle, islice
 from pathlib import Path
@@ -19,7 +20,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.analyses import grm, storage, undefined
-from kinmul.analyses.review import ChanceEntries
+from kinmul.analyses.kinship import CALLS
+from kinmul.analyses.pc_relate import DOUBTED, SCORE
+from kinmul.analyses.review import LISTED, ChanceEntries, Sample, describe_doubted
 from kinmul.client import facts, undefined_notes
 from kinmul.client.export import pcs, saige, sorting
 from kinmul.client.export.destinations import check_file, open_text, together
@@ -378,6 +381,7 @@ class SparseRelationshipMatrix(_Matrix):
         for text in (
             *self._warnings_of_inputs(),
             *self._describe_undefined(entries[entries["row"] == entries["column"]]),
+            *self._review(),
         ):
             warnings.warn(text, stacklevel=2)
         return entries
@@ -426,7 +430,25 @@ class SparseRelationshipMatrix(_Matrix):
             chance = ChanceEntries(self.shape[0], _markers(self), self.outline.minimum or 0)
             deque(chance.watch(self._parts(None)), maxlen=0)
             self._entry_warnings = self._describe_entries(chance)
-        return self._entry_warnings
+        return [*self._review(), *self._entry_warnings]
+
+    def _review(self) -> list[str]:
+        """The warnings that PC-Relate's list of pairs would give."""
+        found = pcs.warnings_of(self)
+        if self._doubted:
+            found.append(f"{describe_doubted(self._doubted)} Their entries stay, for a mixed model.")
+        if pcs.has_model(self) and "lists_doubted" not in reducer_of(self):
+            found.append("An earlier version did not compare these entries with KING's. Compute them again.")
+        return found
+
+    @cached_property
+    def _doubted(self) -> list[tuple[Sample, Sample]]:
+        if "lists_doubted" not in reducer_of(self):
+            return []
+        pairs = np.empty(0, DOUBTED)
+        for *_, more in self._each_part(grm.RELATIONSHIP, CALLS, SCORE, DOUBTED):
+            pairs = records.in_order(np.concatenate([pairs, more]))[:LISTED]
+        return [(Sample.of(self.ids[0], row), Sample.of(self.ids[0], other)) for row, other in pairs.tolist()]
 
     def _describe_entries(self, chance: ChanceEntries) -> list[str]:
         return list(filter(None, [*self._describe_undefined(chance.diagonal), chance.describe(self.ids[0])]))
@@ -591,9 +613,15 @@ def _name_method(result: _Described) -> str:
 
 
 def _notes(result: _Described, cutoff: float | None) -> dict[str, object]:
-    names = lists_of(result).get("names")
-    notes = {"matrix": statement(result), "method": method_of(result), "cutoff": cutoff}
-    return {**notes, **({"name": names[result._place]} if names else {})}
+    name = _name_of(result)
+    notes: dict[str, object] = {"matrix": statement(result), "method": method_of(result), "cutoff": cutoff}
+    if isinstance(result, SparseRelationshipMatrix) and "lists_doubted" in reducer_of(result):
+        notes["doubted_by_king"] = [list(map(asdict, pair)) for pair in result._doubted]
+    return {**notes, **pcs.notes_of(result), **({"name": name} if name else {})}
+
+
+def _name_of(result: _Described) -> str | None:
+    return cast(str | None, lists_of(result).get("names", [None])[result._place])
 
 
 def check_prefix(
@@ -605,11 +633,7 @@ def check_prefix(
     will stay, by the endings of their names.
     """
     *_, listed, notes = paths
-    others = [
-        ending
-        for ending in _MAIN_ENDINGS
-        if (main := notes.with_suffix(ending)) != paths[0] and main.is_file()
-    ]
+    others = [main.name.removeprefix(notes.stem) for main in matrices_beside(notes) if main != paths[0]]
     if not others:
         return {}
     with suppress(OSError, ValueError, LookupError, TypeError):
@@ -621,6 +645,11 @@ def check_prefix(
                 ending: told.get("other_formats", {}).get(ending, told["provenance"]) for ending in others
             }
     raise _another_matrix(notes.with_suffix(others[0]))
+
+
+def matrices_beside(notes: Path) -> list[Path]:
+    """The files that hold a matrix, in any format, under the prefix of this .grm.json."""
+    return list(filter(Path.is_file, map(notes.with_suffix, _MAIN_ENDINGS)))
 
 
 def _another_matrix(path: Path) -> Refused:
@@ -651,7 +680,7 @@ def _drafts(
 ) -> Iterator[list[Path]]:
     """Writes the last two of `files`, and yields temporary paths for the others."""
     lines = id_lines(result.shape[0], result.labelled.row_samples, result.labelled.row_families, format)
-    options = options_in({**_notes(result, cutoff), "provenance": result.provenance})
+    options = options_in({"name": _name_of(result), "provenance": result.provenance})
     matrix = result.provenance["inputs"][0]["digest"], method_of(result), lines, options
     check_prefix(paths, *matrix)
 

@@ -1,14 +1,18 @@
 """The relationship matrices of one job, one for each chromosome or other group of markers."""
 
+import json
 import os
 import warnings
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import suppress
 from functools import cached_property
 from pathlib import Path
 
+from kinmul.analyses.review import some_of
 from kinmul.client.results import grm
 from kinmul.client.results.grm import Format, RelationshipMatrix
 from kinmul.client.transport.transfer import Progress
+from kinmul.errors import Refused
 
 
 class RelationshipMatrices(grm._Matrix, Mapping[str, RelationshipMatrix]):
@@ -57,6 +61,8 @@ class RelationshipMatrices(grm._Matrix, Mapping[str, RelationshipMatrix]):
             format: As for one matrix.
             progress: Is called with the number of tiles read, and their total.
         """
+        lists = grm.lists_of(self)
+        refuse_other_groups(Path(prefix), list(self), "by_chromosome" in lists, "leave_out" in lists)
         prefixes = [grm.prefix_of(Path(prefix), name) for name in self]
         if sparse is not None:
             for each, own in zip(self.values(), prefixes, strict=True):
@@ -69,3 +75,27 @@ class RelationshipMatrices(grm._Matrix, Mapping[str, RelationshipMatrix]):
     def _warnings_of_entries(self) -> list[str]:
         grm.count_undefined(list(self.values()))
         return [f"In {name}: {text}" for name, each in self.items() for text in each._warnings_of_entries()]
+
+
+def refuse_other_groups(prefix: Path, names: Sequence[str], by_chromosome: bool, leave_out: bool) -> None:
+    """Refuses a prefix under which an earlier run's matrix would stay, and pass for one of these."""
+    start, others = prefix.name.removesuffix(".gz") + ".", []
+    for path in sorted(prefix.parent.glob("*.grm.json")):
+        name = path.name.removesuffix(".grm.json").removeprefix(start)
+        if not path.name.startswith(start) or name in names or not grm.matrices_beside(path):
+            continue
+        with suppress(OSError, ValueError, LookupError, TypeError):
+            notes = json.loads(path.read_text())
+            lists = notes["provenance"]["plan"]["reducer"]["lists"]
+            if (notes["name"], "by_chromosome" in lists, "leave_out" in lists) == (
+                name,
+                by_chromosome,
+                leave_out,
+            ):
+                others.append(f"{path.with_suffix('')}.*")
+    if others:
+        raise Refused(
+            "bad-input",
+            f"an earlier run's {some_of(others)} would stay among the new matrices, since this run has no "
+            "marker of that group; choose another prefix, or delete those files",
+        )

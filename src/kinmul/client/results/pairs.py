@@ -122,7 +122,11 @@ class Pairs(StoredResult):
 
     def _warnings_of_entries(self) -> list[str]:
         poor = self.poorly_called()
-        return [*([describe_poorly_called(poor)] if poor else []), *self.review().warnings()]
+        return [
+            *([describe_poorly_called(poor)] if poor else []),
+            *self.review().warnings(),
+            *pcs.warnings_of(self),
+        ]
 
     def _notes(self) -> dict[str, object]:
         return kin0.notes_of(self, self.poorly_called(), self.review())
@@ -265,7 +269,7 @@ def unrelated_rows(
         above = _above(tile, threshold)
         supported.update(chain.from_iterable(_supported(pairs, above)))
         related.append(np.column_stack([above["row"], above["column"]]))
-        same = (np.array(degrees(above), object) == "duplicate") | kinship.are_identical_lines(above)
+        same = kinship.are_one_person(above) | kinship.are_identical_lines(above)
         duplicates += above[same][["row", "column"]].tolist()
         called.update(calls[["sample", "called"]].tolist())
     poor = {each.row for each in pairs.poorly_called(threshold)}
@@ -348,7 +352,10 @@ def _lists_calls(pairs: Described) -> bool:
 
 def _refuse_unlisted_calls(pairs: Described, tile: NDArray[np.void]) -> None:
     """Without CALLS records, a pair that shares few calls does not say which sample lacks them."""
-    if not _lists_calls(pairs) and "unknown" in degrees(tile[2 * tile["nsnp"] <= pairs.outline.markers]):
+    if (
+        not _lists_calls(pairs)
+        and not kinship.supported(tile[2 * tile["nsnp"] <= pairs.outline.markers]).all()
+    ):
         raise Refused(
             "bad-input",
             f"job {pairs.outline.job} has samples with too few calls for an unrelated set, and the earlier "

@@ -54,6 +54,7 @@ class Formula:
                     "bad-input", f"{path} was not made with these {kind}; give it the same {option}, if any"
                 )
         self._frequencies, self._weights, groups = matched.lists
+        self.group = None if groups is None else notes.get("name")
         if groups is not None:
             if notes.get("name") not in matched.names:
                 raise Refused("bad-input", f"the .grm.json of {path} does not name one of these groups")

@@ -74,8 +74,8 @@ def compare(
     sample: Sample,
     progress: Progress | None,
     given: GivenFiles,
-) -> tuple[float, tuple[str, ...]]:
-    """Raises `Corrupt` at the first wrong entry, and otherwise returns the tolerance and any caveats.
+) -> tuple[float, str, tuple[str, ...]]:
+    """Raises `Corrupt` at the first wrong entry. Otherwise returns the tolerance, `scope_of` and any caveats.
 
     A matrix without notes may be GCTA's or plink2's.
     """
@@ -86,6 +86,7 @@ def compare(
     if path.suffix == ".mtx":
         _compare_saige_ids(path, source)
     asked = notes.get("cutoff") if asked is None else asked
+    sparse_from = asked if path.suffix in (".sp", ".mtx") else None
     if path.suffix in (".sp", ".mtx") and asked is None:
         raise Refused("bad-input", f"nothing says which entries belong in {path}; give its cutoff as --min")
     try:
@@ -135,7 +136,8 @@ def compare(
         model.restrict(chosen)
         worst = max(in_parallel(partial(check_adjusted, model), blocks, progress))
         trusted = model_choices.compare(used, source, notes["provenance"], sampled=bool(sample.taken))
-        return ancestry.rounded_up(worst), (*trusted, model.caveat(), *describe_undefined())
+        caveats = *trusted, model.caveat(), *describe_undefined()
+        return ancestry.rounded_up(worst), scope_of("pc-relate", sparse_from, None), caveats
     formula = Formula(notes, [source], given, path)
 
     def check(scaling: Floats, block: tuple[range, range]) -> None:
@@ -153,8 +155,14 @@ def compare(
             failures.append(failure)
             without_markers[:] = 0
         else:
-            return TOLERANCE, tuple(describe_undefined())
+            return TOLERANCE, scope_of(method, sparse_from, formula.group), tuple(describe_undefined())
     raise failures[0]
+
+
+def scope_of(method: str, cutoff: float | None, group: str | None) -> str:
+    """Says which matrix was checked, since the notes that name it may have been edited or mixed up."""
+    entries = "all entries" if cutoff is None else f"the entries from {cutoff:.10g} up"
+    return f"{entries} of the matrix {f'{group} ' if group else ''}by --method {method}"
 
 
 def compare_between(

@@ -227,7 +227,10 @@ def _adjusted_columns(
     )
     packed = a.packed(top, top + SIDE)[rows - top], a.packed(left, left + SIDE)[columns - left]
     counts = recount.Counts(*(each[first, second] for each in recount.count(*packed, a.markers)))
-    either = [counts.degree(listed["KINSHIP"] * each).astype("S") for each in (1 - 5e-6, 1 + 5e-6)]
+    either = [
+        np.where(counts.contradict(kinship), "unknown", counts.degree(kinship)).astype("S")
+        for kinship in (listed["KINSHIP"] * (1 - 5e-6), listed["KINSHIP"] * (1 + 5e-6))
+    ]
     right = {name: listed[name] == each for name, each in zip(_COUNTS, counts, strict=False)}
     return right | {"DEGREE": (listed["DEGREE"] == either[0]) | (listed["DEGREE"] == either[1])}
 

@@ -45,6 +45,13 @@ class Counts(NamedTuple):
         weak |= np.isin(found, ["siblings", "parent-child"]) & (fewer_het < 100)
         return np.where(weak, "unknown", found)
 
+    def contradict(self, adjusted: NDArray[np.float64]) -> NDArray[np.bool_]:
+        """Whether KING, by the larger number of heterozygous calls, denies these kinships their degrees."""
+        distance = 4 * self.opposite + self.first_het + self.second_het - 2 * self.both_het
+        king = 0.5 - distance / (4 * np.maximum(self.first_het, self.second_het).clip(1))
+        agrees = (king > 0) & (2 * king**2 >= adjusted**2) & (king**2 <= 2 * adjusted**2)
+        return np.asarray((adjusted >= 0.0442) & (~agrees | ((adjusted >= 0.354) & (king < 0.354))))
+
     def degree_by_cutoffs(self, adjusted: NDArray[np.float64] | None = None) -> NDArray[np.str_]:
         kinship = self.kinship() if adjusted is None else adjusted
         fewer_het = np.minimum(self.first_het, self.second_het)

@@ -18,6 +18,7 @@ from kinmul.client import facts
 from kinmul.client.cohorts.cohort import Cohort
 from kinmul.client.export import pcs
 from kinmul.client.export.destinations import sidecar
+from kinmul.client.export.grm_notes import method_in
 from kinmul.client.marker_files import ByMarker
 from kinmul.client.transport.transfer import Progress, in_parallel
 from kinmul.client.verify import (
@@ -64,7 +65,7 @@ class Verified:
     pairs: int | None = None  # that were checked in a .kin0 file, or in a list of large entries
     tolerance: float | None = None  # of a matrix's entries beyond their rounding to float32, or of components
     sampled: Sampled | None = None  # if only a sample was checked
-    scope: str | None = None  # which pairs belong in a list, if not all do; others were not looked for
+    scope: str | None = None  # which matrix it is, or which pairs belong in a list if not all do
     caveats: tuple[str, ...] = ()  # a sentence on each thing that was taken on trust
     options: tuple[str, ...] = ()  # those that the provenance supplied, for each command in turn
 
@@ -274,11 +275,9 @@ def _verify_matrix(
         _compare_ids(f"the IDs beside {path}", *ids, source, recorded)
     elif notes and source.labels.samples:
         raise Refused("bad-input", f"the .grm.id that was written with {path} is absent; fetch it again")
-    tolerance, caveats = grm_verification.compare(path, notes, source, cutoff, sample, progress, given)
+    tolerance, scope, caveats = grm_verification.compare(path, notes, source, cutoff, sample, progress, given)
     shape = source.samples, source.samples
-    return Verified(
-        shape, (digest, digest), bool(notes), None, tolerance=tolerance, sampled=sample.taken, caveats=caveats
-    )
+    return Verified(shape, (digest, digest), bool(notes), None, None, tolerance, sample.taken, scope, caveats)
 
 
 def _verify_between(
@@ -303,7 +302,8 @@ def _verify_between(
             _compare_digests(notes["provenance"]["inputs"][side]["digest"], source, digests[side])
     caveats = grm_verification.compare_between(path, notes, (a, b), read, sample, progress, given)
     shape, tolerance = (a.samples, b.samples), grm_verification.TOLERANCE
-    return Verified(shape, digests, True, None, tolerance=tolerance, sampled=sample.taken, caveats=caveats)
+    scope = grm_verification.scope_of(method_in(notes), notes["cutoff"], None)
+    return Verified(shape, digests, True, None, None, tolerance, sample.taken, scope, caveats)
 
 
 def _entries_at(saved: _Saved, rows: Numbers, columns: Numbers) -> NDArray[np.float64]:

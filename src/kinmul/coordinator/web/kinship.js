@@ -29,9 +29,14 @@ function degree(kinship, ibs0, fewerHet) {
   return ibs0 < 0.01 * fewerHet ? "parent-child" : "siblings";
 }
 
+const contradicts = (king, adjusted) =>
+  king < adjusted / Math.SQRT2 || king > adjusted * Math.SQRT2 || (adjusted >= 0.354 && king < 0.354);
+
 export function relatedness({ hethet, ibs0, het1, het2, adjusted }) {
   const fewerHet = Math.min(het1, het2);
   const distance = 4 * ibs0 + het1 + het2 - 2 * hethet;
   const kinship = adjusted ?? (2 * fewerHet - distance) / (4 * fewerHet);
-  return { kinship, degree: degree(kinship, ibs0, fewerHet) };
+  const moreHet = Math.max(het1, het2);
+  const isDoubted = adjusted >= 0.0442 && contradicts((2 * moreHet - distance) / (4 * moreHet), adjusted);
+  return { kinship, degree: isDoubted ? "unknown" : degree(kinship, ibs0, fewerHet) };
 }
