@@ -18,6 +18,11 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
+| N2854 | [An earlier run's matrix stays among those of `--loco`](N2854-an-earlier-runs-matrix-stays-among-the-new.md) | a testing model |
+| N2853 | [`verify` passes a sparse matrix without saying at which cutoff](N2853-verify-does-not-say-which-matrix-it-checked.md) | a testing model |
+| N2852 | [After Ctrl-C, PC-Relate tells the user to fetch KING's job](N2852-ctrl-c-in-pc-relate-offers-kings-job.md) | a testing model |
+| N2851 | [PC-Relate loses a mildly inbred family without a word](N2851-pc-relate-loses-an-inbred-family-in-silence.md) | a testing model |
+| N2850 | [PC-Relate gives a degree to strangers of a rare ancestry](N2850-pc-relate-gives-strangers-a-degree.md) | a testing model |
 | N2950 | [In a rolling upgrade, old workers compute a matrix whose options they do not know](N2950-old-workers-compute-a-new-kind-of-matrix.md) | a testing model |
 | N3053 | [The page dropped the keyboard's focus, and left some things unsaid](N3053-small-faults-of-the-page.md) | a testing model |
 | N3052 | [The page's form ran a job on an outgrown version, and titled it by a file's name](N3052-the-pages-form-ran-on-an-outgrown-version.md) | a testing model |
