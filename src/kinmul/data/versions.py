@@ -65,13 +65,13 @@ def _version(path: Path) -> tuple[int, int, int] | None:
 
 
 def _hashes(path: Path) -> list[str]:
-    with path.open("rb", buffering=0) as file:
+    def hash_part(start: int) -> str:
+        with path.open("rb", buffering=0) as file:
+            file.seek(start)
+            return digest(file.read(SLAB_BYTES))
 
-        def hash_part(start: int) -> str:
-            return digest(os.pread(file.fileno(), SLAB_BYTES, start))
-
-        starts = range(0, path.stat().st_size, SLAB_BYTES)
-        return list(in_order(hash_part, starts, threads_for(2 * SLAB_BYTES)))
+    starts = range(0, path.stat().st_size, SLAB_BYTES)
+    return list(in_order(hash_part, starts, threads_for(2 * SLAB_BYTES)))
 
 
 def _may_have_writers(path: Path) -> bool:
@@ -81,9 +81,9 @@ def _may_have_writers(path: Path) -> bool:
     """
     if sys.platform != "linux":
         return True
-    import fcntl
+    with suppress(ImportError, OSError), path.open("rb", buffering=0) as file:
+        import fcntl
 
-    with suppress(OSError), path.open("rb", buffering=0) as file:
         fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)  # or a writer that comes now would end this process
         fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
         return False
