@@ -16,6 +16,8 @@ from pathlib import Path
 
 import pytest
 
+from tests import sound_disks
+
 _LOG_NAME = re.compile(r".+\.(log|jsonl|out|err)(\.\d+|\.old)?")
 _DATA_FOLDERS = {"data", "cache"}  # the databases in these have files named .log too
 
@@ -37,7 +39,8 @@ def watched(folder: Path) -> Iterator[None]:
     with tempfile.TemporaryDirectory(prefix="kinmul-deleted-logs-") as deleted:
         _watched[folder] = Path(deleted)
         try:
-            yield
+            with sound_disks.watched(folder):
+                yield
         finally:
             _keep(folder)
             del _watched[folder]
@@ -45,6 +48,7 @@ def watched(folder: Path) -> Iterator[None]:
 
 def save(folder: Path) -> None:
     """Sets the logs under `folder` aside, for this test and for later ones that use the same nodes."""
+    sound_disks.look(folder)
     if root := next((root for root in _watched if folder.is_relative_to(root)), None):
         _copy(folder, _numbered(_watched[root] / folder.relative_to(root)))
     else:

@@ -19,6 +19,8 @@ LONGEST = (
     "test_safeguards.py",
     "check/test_mutants.py",
     "store/test_operating.py",
+    "ops/postgres_ha/test_busy.py",
+    "store/test_passing_faults.py",
     "ops/test_rejoining.py",
     "history/test_half_alive_replicated.py",
     "history/test_power_cut.py",

@@ -2,6 +2,7 @@
 
 import os
 import select
+import shutil
 import socket
 import threading
 from pathlib import Path
@@ -67,3 +68,15 @@ def test_the_only_ledger_of_up_has_a_private_socket_and_no_port(tmp_path):
         lock.write_text("\n".join([str(os.getpid()), *lock.read_text().split("\n")[1:]]))
         ledgers.start(node)
         assert until("the ledger to answer", lambda: ledgers.ask("SELECT 1"))
+        shutil.rmtree(folder)  # N2905: somebody has cleared /tmp
+        assert until("the ledger to answer again", lambda: ledgers.ask("SELECT 1")) and not ledgers.lost()
+
+
+@pytest.mark.skipif(not HAS_TLS_POSTGRES, reason=needs.packages("postgresql"))
+def test_a_ledger_with_tls_and_its_callers_take_nothing_from_the_home_folder(tmp_path, monkeypatch):
+    """N2906. A certificate that cannot be used stops libpq, as does a folder that it may not enter."""
+    (tmp_path / "home/.postgresql").mkdir(parents=True)
+    (tmp_path / "home/.postgresql/postgresql.crt").write_text("not a certificate")
+    monkeypatch.setenv("HOME", str(tmp_path / "home"))
+    with running(replace(configuration(3), ledger_tls=True), tmp_path) as ledgers:
+        assert ledgers.ask("SELECT ssl FROM pg_stat_ssl WHERE pid = pg_backend_pid()") == [True]

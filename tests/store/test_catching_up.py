@@ -17,7 +17,7 @@ from kinmul.bundled.ceph import reports
 from kinmul.config import MIB
 from kinmul.errors import Refused, Unavailable
 from kinmul.store.client import Store
-from tests import logs
+from tests import logs, sound_disks
 from tests.cluster import signal_all, wait_until
 from tests.store.rig import DEADLINE_S, Stores, fill, short_of_copies, unreadable, until
 
@@ -186,6 +186,7 @@ async def test_a_node_with_damaged_files_heals_itself_after_a_power_cut(stores: 
     store, (damaged, other, _) = Store(stores.config), stores.names
     objects = await fill(store, "before", 20)
     stores.kill(*stores.names)
+    sound_disks.spoiling(damaged)
     for file in (stores.root / damaged / "data").glob(files):
         size = file.stat().st_size
         os.truncate(file, 8192 if file.name == "block.db" else 0)
@@ -201,6 +202,7 @@ async def test_so_does_one_whose_files_are_all_empty(tmp_path: Path) -> None:
     with Stores.of(tmp_path, 3, "store.capacity_bytes=1e9") as stores:
         objects = await fill(Store(stores.config), "before", 20)
         stores.kill(*stores.names)
+        sound_disks.spoiling("store-1")
         for file in filter(Path.is_file, (tmp_path / "store-1/data").rglob("*")):
             os.truncate(file, 0)
         stores.start(*stores.names)

@@ -97,13 +97,23 @@ def accept_loss(
     keep_access: Annotated[
         bool, typer.Option("--keep-access", help="Keep an old ledger's tokens and shares, even revoked ones.")
     ] = False,
+    directory: Annotated[
+        Path | None, typer.Option("--dir", help="The only ledger's folder, if that says that it is damaged.")
+    ] = None,
 ) -> None:
-    """Go on with a ledger or store that is on an old or a new disk, and give up what it lacks."""
-    from kinmul.bundled.postgres import promotion
+    """Go on with a ledger or store that is on an old, a new or a damaged disk, and give up what it lacks."""
+    from kinmul.bundled.postgres import damage, last_resort, promotion
     from kinmul.integrity import accepting
+    from kinmul.ops.nodes import ledger_node, node
 
     config = load(config_file)
-    if of_replicas := promotion.accept_loss(config):  # first, since there is no primary to ask until then
+    if server := ledger_node.damaged_and_alone(config, config_file.parent, directory):
+        node.occupy(server.directory)
+        damage.accept(server)
+        display.remark("The ledger's disk counts again. Start the ledger, and run this command once more.")
+        return
+    # First, since there is no primary to ask until then.
+    if of_replicas := last_resort.accept(config) or promotion.accept_loss(config):
         display.remark(f"This loss is now accepted: {of_replicas}.")
     done = (
         accepting.accept_loss(config, keep_access=keep_access) if config.store_urls else accepting.Accepted()

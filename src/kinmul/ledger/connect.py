@@ -26,6 +26,12 @@ SUPERUSER = "postgres"  # of a bundled node
 # gives the password to any listener that asks for it, and believes one that asks for nothing.
 AUTHENTICATION = "scram-sha-256"
 
+# A bundled node has this setting if its disk may lack confirmed changes. It is a time, as the marks' numbers
+# are, and counts as a number that the ledger has lost, until the operator has accepted that.
+LOST_UNTIL = "kinmul.lost_until"
+# libpq would look for these in the home folder, and give up if it may not enter that. No such file can exist.
+NOTHING_FROM_HOME = {"sslcert": "/dev/null/none", "sslcrl": "/dev/null/none"}
+
 _ADDRESS = ("host", "hostaddr", "port")
 _DEADLINES = {
     "connect_timeout": "2",  # for each host; libpq takes no less
@@ -92,7 +98,7 @@ def _tls_options(config: Config) -> dict[str, str]:
     """Only the cluster's own nodes hold a certificate from its authority, so names need no checking."""
     if (credentials := tls.for_ledger(config)) is None or config.ledger_socket:
         return {"sslmode": "disable"}
-    return {"sslmode": "verify-ca", "sslrootcert": _as_file(credentials.authority)}
+    return {"sslmode": "verify-ca", "sslrootcert": _as_file(credentials.authority), **NOTHING_FROM_HOME}
 
 
 @contextlib.contextmanager

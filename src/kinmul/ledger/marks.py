@@ -12,7 +12,7 @@ from psycopg.errors import UndefinedColumn, UndefinedTable
 
 from kinmul.config import Config
 from kinmul.errors import Unavailable
-from kinmul.ledger.connect import addresses, is_replicated, short_connection
+from kinmul.ledger.connect import LOST_UNTIL, addresses, is_replicated, short_connection
 from kinmul.ledger.database import Connection, Database, as_json
 from kinmul.ledger.primary import Address
 from kinmul.ledger.schema import LEDGER_NAME, NoTables
@@ -54,11 +54,13 @@ _WITNESSES = f"""coalesce(to_jsonb(marks) -> 'bystanders', '[]') AS witnesses,
     coalesce(to_jsonb(marks) -> 'former_bystanders', '[]') AS former_witnesses,
     coalesce((to_jsonb(marks) ->> 'appointed')::bigint >= stored, false) AS witnesses_are_new,
     to_jsonb(marks) ->> 'consulted' IS NOT DISTINCT FROM {_RUN} AS consulted"""
+_RECALLED = f"greatest(recalled, nullif(current_setting('{LOST_UNTIL}', true), '')::bigint)"
 _LAST_MARK = f"least(unverified_from, {_UNMARKED_FROM}, issued)"
 
 _READ = f"""
-SELECT {LEDGER_NAME} AS ledger, {_RUN} AS run, issued, stored, recalled, {IS_COMPARED} AS compared, lacking,
-    unverified_from, {_LAST_MARK} AS last_mark, ARRAY(SELECT ARRAY[low, high] FROM {_GAPS}) AS gaps,
+SELECT {LEDGER_NAME} AS ledger, {_RUN} AS run, issued, stored, {_RECALLED} AS recalled, lacking,
+    {IS_COMPARED} AS compared, unverified_from, {_LAST_MARK} AS last_mark,
+    ARRAY(SELECT ARRAY[low, high] FROM {_GAPS}) AS gaps,
     coalesce((SELECT {_microseconds("at")} FROM audit ORDER BY id DESC LIMIT 1) > stored, false)
         OR {_UNMARKED_FROM} IS NOT NULL OR {_LAST_CONFIRMED} > stored AS changed, {_IS_COPY} AS is_copy,
     {_STORE_REFUSAL} AS store_refusal, {_STAMPED} AS stamped, {_WITNESSES}
@@ -74,7 +76,7 @@ WHERE only_row AND {IS_COMPARED} AND seen <= issued
 _NEXT = f"greatest(issued + 1, {_microseconds('clock_timestamp()')})"
 _SAME_RUN = f"only_row AND {_RUN} = %(run)s"
 
-_NOT_RECALLED = f"{_SAME_RUN} AND recalled <= {_LAST_MARK}"
+_NOT_RECALLED = f"{_SAME_RUN} AND {_RECALLED} <= {_LAST_MARK}"
 
 
 def _issuing(condition: str, changes: str) -> str:
@@ -93,7 +95,7 @@ def _issuing(condition: str, changes: str) -> str:
 _ISSUE = _issuing(_NOT_RECALLED, "unverified_from = NULL, unmarked_from = NULL")
 _ASK = "SELECT pg_notify('witnessed', %(request)s) WHERE %(request)s <> '';"
 _NOTE = _ASK + _issuing(
-    f"""only_row AND recalled <= {_LAST_MARK} AND lacking IS NULL AND EXISTS ({_ADMITS})
+    f"""only_row AND {_RECALLED} <= {_LAST_MARK} AND lacking IS NULL AND EXISTS ({_ADMITS})
         AND (unverified_from IS NULL OR NOT %(early)s)""",
     "unmarked_from = coalesce(unmarked_from, issued)",
 )
@@ -200,7 +202,7 @@ NOTE_LOSS = "INSERT INTO accepted_losses VALUES (clock_timestamp()) ON CONFLICT 
 # If only the store's loss is known, the numbers stay, so that a loss of the ledger's can still be noticed.
 _ACCEPT = f"""
 UPDATE marks SET stored = 0, lacking = NULL WHERE only_row;
-UPDATE marks SET issued = greatest({_NEXT}, %(newest)s, recalled), unverified_from = NULL,
+UPDATE marks SET issued = greatest({_NEXT}, %(newest)s, {_RECALLED}), unverified_from = NULL,
     unmarked_from = NULL, bystanders = '{{}}'
 WHERE only_row AND %(went_back)s;
 DELETE FROM mark_gaps WHERE %(went_back)s;

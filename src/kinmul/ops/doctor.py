@@ -19,8 +19,8 @@ import httpx
 from cryptography import x509
 
 from kinmul import __version__
-from kinmul.bundled.ceph import reports, rules
-from kinmul.bundled.postgres import losses, promotion
+from kinmul.bundled.ceph import keys, reports, rules
+from kinmul.bundled.postgres import last_resort, losses, promotion
 from kinmul.config import GIB, Config, Node
 from kinmul.engine.messages import driver_nodes
 from kinmul.errors import KinmulError, Unavailable
@@ -34,6 +34,7 @@ from kinmul.ledger.replicas import positions
 from kinmul.net import tls
 from kinmul.ops import layout, sizing
 from kinmul.ops.admin import admin_client
+from kinmul.ops.nodes import ledger_node
 from kinmul.ops.nodes.ray_node import Drivers, self_certified
 from kinmul.protocol.tasks import PROTOCOL
 from kinmul.store import durability as store_durability
@@ -58,7 +59,7 @@ def examine(config: Config, path: Path, directory: Path | None) -> dict[str, lis
     checks: dict[str, Callable[[], Iterator[str] | list[str]]] = {
         "configuration": lambda: _configuration(config, path),
         "ports": lambda: _ports(config),
-        "ledger": lambda: ledger_durability.problems(config),
+        "ledger": lambda: _ledger(config, path, directory),
         "failover": lambda: _failover(config),
         "store": lambda: store_durability.problems(config),
         "bucket": lambda: _bucket(config),
@@ -120,13 +121,24 @@ def _ports(config: Config) -> Iterator[str]:
         )
 
 
+def _ledger(config: Config, path: Path, directory: Path | None) -> list[str]:
+    with contextlib.suppress(PermissionError):  # the folder of a ledger that runs under another account
+        if damaged := ledger_node.damaged_and_alone(config, path.parent, directory):
+            return [ledger_node.advice(damaged)]
+    return list(ledger_durability.problems(config))
+
+
 def _failover(config: Config) -> Iterator[str]:
     """Whether the standbys alone could prove that they hold every commit."""
     if not connect.is_replicated(config):
         return
     loss = None
     with contextlib.suppress(Unavailable):  # only ledger machines need to reach etcd
-        loss = promotion.awaited_loss(config, losses.operators_etcd(config))
+        etcd = losses.operators_etcd(config)
+        loss = promotion.awaited_loss(config, etcd)
+        if advice := last_resort.advice(config, etcd):
+            yield advice
+            return
     if choice := promotion.better_disks(config, election_waits=bool(loss)):
         yield choice
         return
@@ -218,7 +230,9 @@ def _scrub(config: Config) -> Iterator[str]:
 
 def _copies(config: Config) -> Iterator[str]:
     if config.runs_ceph:
-        yield from rules.problems(config.nodes_of("store"), reports.of_all(config))
+        seen = reports.of_all(config)
+        yield from rules.problems(config.nodes_of("store"), seen)
+        yield from keys.problems(config, seen)
 
 
 def _head(config: Config) -> Iterator[str]:

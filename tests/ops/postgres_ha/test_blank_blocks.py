@@ -7,6 +7,7 @@ import pytest
 
 from kinmul.bundled.postgres import damage
 from kinmul.bundled.postgres.server import Server
+from tests import sound_disks
 from tests.ops.ledgers import Ledgers, until
 from tests.ops.postgres_ha.test_copying import as_superuser
 
@@ -31,6 +32,7 @@ def test_a_standby_that_has_lost_a_block_never_leads_with_it(ledgers: Ledgers, m
     [heap] = ledgers.ask(f"SELECT pg_relation_filepath('{table}')", primary)
     until("the standby to list the table", lambda: heap in str(damage._listed(server)))
     copies = ledgers.said(damaged).count(COPIED)
+    sound_disks.spoiling(damaged.name)
     if moment != "running":
         ledgers.kill(damaged)
     with (server.data / heap).open("r+b") as file:

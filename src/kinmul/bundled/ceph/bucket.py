@@ -79,7 +79,7 @@ def make_bucket(config: Config, node: Node, ceph: Ceph, quota: int) -> None:
 
 
 class _Setting:
-    """The leading node keeps it up to date. It never waits, since its command hangs while the store does."""
+    """One node keeps it up to date for all. It never waits, since its command hangs while the store does."""
 
     def __init__(self, name: str, ceph: Ceph, children: Children) -> None:
         self._name, self._ceph, self._children = name, ceph, children
@@ -155,7 +155,7 @@ class Remembering(_Setting):
 
 
 class UserKey(_Setting):
-    """The store's key, which the operator may have changed in the configuration."""
+    """The store's key, which the operator may have changed in the configuration. See keys.py."""
 
     def __init__(self, config: Config, ceph: Ceph, children: Children) -> None:
         super().__init__("key", ceph, children)

@@ -30,6 +30,7 @@ INDEX_SHARE = 0.04  # of the objects' file, as Ceph advises
 RESERVE_BYTES = 256 * MIB  # on the filesystem, for the monitor and the logs
 OFFLINE_S = 600
 _TOOL = ("ceph-bluestore-tool", "--path=data/osd", "--no-mon-config")
+_TRIAL = Path("data/trial")
 _OBJECTS_TOOL = "ceph-objectstore-tool --data-path=data/osd --no-mon-config"
 _PUNCH_HOLE = 0x3  # FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE
 _fallocate = ctypes.CDLL(None, use_errno=True).fallocate
@@ -142,17 +143,27 @@ class Disk:
         return set(found.decode().split())
 
     def is_damaged(self, part: str, ceph: Ceph) -> bool:
-        """Whether Ceph's tools cannot read that stopped daemon's files. On a full disk that shows nothing."""
-        if self._free() < RESERVE_BYTES or part == "gateway":
-            return False
+        """Whether Ceph's tools cannot read that stopped daemon's files, and only the files can explain it."""
+        return part != "gateway" and not self._is_readable(part, ceph) and self._could_serve(ceph)
+
+    def _is_readable(self, part: str, ceph: Ceph) -> bool:
         if part == "monitor":
-            return not self.monitor_version(ceph)
+            return bool(self.monitor_version(ceph))
+        return _succeeds(lambda: ceph.run([*_TOOL, "fsck"], timeout_s=math.inf))
+
+    def _could_serve(self, ceph: Ceph) -> bool:
+        """Whether sound files would work here now.
+
+        Whatever stops a daemon stops the tools too: a full or read-only disk, or a lack of inodes, threads or
+        contexts for asynchronous I/O. So the files must be writable, and a new OSD beside them must work.
+        """
+        files = (path for folder in (self.monitor, self.osd) for path in (folder, *folder.rglob("*")))
+        if self._free() < RESERVE_BYTES or any(f.exists() and not os.access(f, os.W_OK) for f in files):
+            return False
         try:
-            ceph.run([*_TOOL, "fsck"], timeout_s=math.inf)
-        except CommandFailed as error:
-            log.warning("%s", error)
-            return True
-        return False
+            return _succeeds(lambda: _try_a_new_osd(ceph))
+        finally:
+            shutil.rmtree(_TRIAL, ignore_errors=True)
 
     def discard(self) -> None:
         """No daemon may be running."""
@@ -256,6 +267,23 @@ class Disk:
 
     def _free(self) -> int:
         return shutil.disk_usage(".").free
+
+
+def _succeeds(action: Callable[[], None]) -> bool:
+    try:
+        action()
+    except (CommandFailed, OSError) as error:
+        log.warning("%s", error)
+        return False
+    return True
+
+
+def _try_a_new_osd(ceph: Ceph) -> None:
+    shutil.rmtree(_TRIAL, ignore_errors=True)
+    _TRIAL.mkdir()
+    with (_TRIAL / "block").open("wb") as block:
+        block.truncate(DATABASE_BYTES)
+    ceph.run(ceph.formatting(_TRIAL))
 
 
 def _cut_out(free: _Free, file: Path) -> None:

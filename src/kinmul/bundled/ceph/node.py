@@ -16,7 +16,7 @@ import httpx
 import msgspec
 from msgspec.structs import replace
 
-from kinmul.bundled.ceph import bucket, hanging, maps, pairs, reports, rules, seals
+from kinmul.bundled.ceph import bucket, hanging, keys, maps, pairs, reports, rules, seals
 from kinmul.bundled.ceph.board import Board
 from kinmul.bundled.ceph.disk import Disk
 from kinmul.bundled.ceph.evidence import Evidence
@@ -37,6 +37,8 @@ REMIND_S = 30
 PROBE_S = 1
 TELL_ROOM_S = 3  # each time takes a new connection to the ledger
 OSD_START_S = 30  # after an erasure; one that takes longer counts as away
+# For files that seem damaged: between two looks, and until the daemons try them anyway if nothing is served.
+LOOK_AGAIN_S, LAST_RESORT_S = 10, 180
 FAREWELL_S = 10  # in which the other emptied nodes learn that this one is empty too
 # These matter only if `policy.erase_within_s` is a minute or two, when the nodes would do little else.
 BETWEEN_ERASURES_S, BETWEEN_OWN_ERASURES_S = 4, 20
@@ -49,7 +51,7 @@ OVERRIDE = Path("start-anyway")
 
 
 class _Damaged(Exception):
-    """The files of the node's monitor or OSD cannot be read."""
+    """The files of the node's monitor or OSD cannot be read. Its argument says which."""
 
 
 class _ThirdLeft(Exception):
@@ -63,11 +65,12 @@ def run(config: Config, node: Node, directory: Path) -> None:
         supervisor = Supervisor(config, node, directory, children)
         try:
             while True:
-                with contextlib.suppress(_Damaged):
+                try:
                     supervisor.join()
                     supervisor.open_gateway()
                     supervisor.keep_up()
-                supervisor.give_up_the_disk()
+                except _Damaged as damaged:
+                    supervisor.set_the_disk_aside(*damaged.args)
         finally:
             (directory / "ready").unlink(missing_ok=True)
             supervisor.say_farewell()
@@ -96,7 +99,7 @@ class Supervisor:
         self._erasing, self._next_erasure = False, 0.0
         self._quota = bucket.Quota(config, self._ceph, children)
         self._quota_cache = bucket.QuotaCache(self._ceph)
-        self._key = bucket.UserKey(config, self._ceph, children)
+        self._key, self._keys = bucket.UserKey(config, self._ceph, children), keys.History(Path("data/keys"))
         self._remembering = bucket.Remembering(self._ceph, children)
         self._refilling = bucket.Refilling(config, self._ceph, children)
         self._spreading = bucket.Spreading(self._ceph, children)
@@ -140,24 +143,53 @@ class Supervisor:
         self._ceph.start("osd")
         OVERRIDE.unlink(missing_ok=True)
 
-    def give_up_the_disk(self) -> None:
-        """A damaged node counts as empty at once, but keeps its files until the others need none."""
-        for part in filter(self._ceph.has_started, ("osd", "monitor")):
-            self._ceph.stop(part)
+    def set_the_disk_aside(self, part: str) -> None:
+        """Returns once the files that seem damaged have been deleted, or are to be tried again.
+
+        Meanwhile the node counts as empty, so that the others can go on without it.
+        """
+        for daemon in filter(self._ceph.has_started, ("osd", "monitor")):
+            self._ceph.stop(daemon)
         self._show_ready(False)
         self._hand_over()
+        self._key.hand_over()
         self._damaged, self._version, self._evidence.stamp.is_open = True, 0, False
         self._in_doubt = self._caught_up = self._erasing = False
         self._waiting_for = "the other nodes to serve without it, because its files are damaged"
         log.warning("%s waits for %s", self._node.name, self._waiting_for)
-        looks = self._board.reports, self._survey.reports
-        self._wait(lambda: all(rules.need_nothing_of(self._node, look()) for look in looks))
-        self._disk.discard()
-        self._empty, self._damaged = True, False
+        if self._may_be_deleted(part):
+            self._disk.discard()
+            self._empty = True
+        else:
+            log.warning("trying the files again, as after a crash")
+            self._has_paired = False
+            self._evidence.forget()
+            if not self._empty:
+                self._doubt_the_disk()
+        self._damaged = False
+
+    def _may_be_deleted(self, part: str) -> bool:
+        """Waits until the others have all that the files may hold, and a last look still finds the damage.
+
+        False as soon as a look finds none, or if the others have not served without them for a long time.
+        """
+
+        def are_spared() -> bool:
+            looks = self._board.reports, self._survey.reports
+            return all(rules.need_nothing_of(self._node, look()) for look in looks)
+
+        last_resort_at = time.monotonic() + LAST_RESORT_S
+        while time.monotonic() < last_resort_at or rules.serve_without(self._node, self._board.reports()):
+            self._wait(are_spared, LOOK_AGAIN_S)
+            if not self._disk.is_damaged(part, self._ceph):
+                break
+            if are_spared():
+                return True
+        return False
 
     def _examine(self, part: str) -> None:
         if self._disk.is_damaged(part, self._ceph):
-            raise _Damaged
+            raise _Damaged(part)
 
     def say_farewell(self) -> None:
         """So it and the others know who was there last, whom each will name as its seal's keeper."""
@@ -274,6 +306,7 @@ class Supervisor:
                 self._lead(seen)
             else:
                 self._hand_over()
+            self._follow_the_key(seen)
             if self._is_one_of_three and pairs.have_a_witness(self._config):
                 self._show_the_marks_if_awaited(seen[self._node])
             if any(group.unfound for group in rules.groups(seen)):
@@ -292,7 +325,6 @@ class Supervisor:
         if rules.all_groups_are("active", seen):
             self._limit_the_bucket(seen)
             self._remembering.follow()
-            self._key.follow()
             if rules.lack_an_osd(seen):
                 self._marker.epoch = seen[self._node].osd_epoch
         elif all(
@@ -304,9 +336,18 @@ class Supervisor:
             self._refilling.follow(seen)
             self._spreading.follow(seen)
 
+    def _follow_the_key(self, seen: rules.Reports) -> None:
+        """The first of the nodes that have the chosen key gives it to Ceph."""
+        chosen = keys.chosen(self._config.nodes_of("store"), seen)
+        self._keys.note(chosen, seen)
+        if self._node != min((n for n in seen if chosen and seen[n].key == chosen), key=number, default=None):
+            self._key.hand_over()
+        elif rules.all_groups_are("active", seen):
+            self._key.follow()
+
     def _hand_over(self) -> None:
         self._room = None
-        for setting in (self._quota, self._key, self._remembering, self._refilling, self._spreading):
+        for setting in (self._quota, self._remembering, self._refilling, self._spreading):
             setting.hand_over()
 
     def _report(self) -> Report:
@@ -316,6 +357,8 @@ class Supervisor:
             self._evidence.added_to(Report() if self._watch.frozen else reports.of_daemons()),
             in_use=self._disk.in_use,
             start=self._start.id,
+            key=keys.fingerprint(self._config),
+            withdrawn_keys=self._keys.withdrawn,
             heard=self._keeper.heard,
             waiting_for=self._waiting_for,
             empty=self._damaged or self._disk.is_empty,

@@ -267,9 +267,12 @@ class Ceph:
     def format_osd(self, folder: Path) -> None:
         write_private(RUN / "osd.json", json.dumps({"cephx_secret": self._key(f"osd.{self._id}")}))
         self.run(
-            ["ceph", "osd", "new", self._uuid, str(self._id), "-i", "run/osd.json"],
-            [*self._daemon("osd"), f"--osd-data={folder}", "--mkfs", f"--osd-uuid={self._uuid}"],
+            ["ceph", "osd", "new", self._uuid, str(self._id), "-i", "run/osd.json"], self.formatting(folder)
         )
+
+    def formatting(self, folder: Path) -> list[str]:
+        """Returns the command that makes an OSD's files in that folder. It needs no monitor."""
+        return [*self._daemon("osd"), f"--osd-data={folder}", "--mkfs", f"--osd-uuid={self._uuid}"]
 
     @property
     def _environment(self) -> dict[str, str]:

@@ -55,6 +55,8 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     in_use: bool = False
     start: str = ""  # the ID of this start of the node
     heard: dict[str, Heard] = {}  # by the other nodes' names, if it is a keeper
+    key: str = ""  # the fingerprint of the store's key in its configuration; see keys.py
+    withdrawn_keys: tuple[str, ...] = ()
     waiting_for: str = ""  # why the node does not start its monitor or its OSD
     empty: bool = True
     in_doubt: bool = False  # its folder may be an old copy, and has not been compared with the others yet

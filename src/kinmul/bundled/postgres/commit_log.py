@@ -1,11 +1,13 @@
 """Guards the files that say which transactions committed, and which of several changed a row.
 
-They have no checksums. But what had ended by the last checkpoint is settled: it is synced and never changes
-again, so a copy of it is a witness. What is not copied yet is compared with the write-ahead log. The layouts
-are those of PostgreSQL's clog.c and multixact.c.
+They have no checksums. But what had ended when the last checkpoint began is settled: it is synced and never
+changes again, so a copy of it is a witness. What is not copied yet is compared with the write-ahead log.
+Nothing later proves anything, even if it was once synced, since a replay blanks those blocks and refills them
+only in memory. The layouts are those of PostgreSQL's clog.c and multixact.c.
 """
 
 import base64
+import contextlib
 import re
 import zlib
 from dataclasses import dataclass
@@ -48,46 +50,47 @@ class _Log:
         )
 
 
-def examine(server: Server) -> str | None:
-    """What these files have lost, if anything. Otherwise their copies are brought up to date."""
+def examine(server: Server) -> set[str]:
+    """Returns what these files have lost, and brings the copies of the sound ones up to date."""
     checkpoint = server.last_checkpoint()
     if not checkpoint.redo:
-        return f"{server.data / 'global' / 'pg_control'} is blank"
-    new_copies = {}
-    for log in _logs(checkpoint):
+        return {f"{server.data / 'global' / 'pg_control'} is blank"}
+    next_transaction, losses = wal.next_transaction(server, checkpoint), set()
+    for log in _logs(checkpoint, next_transaction):
         folder, copies = server.data / log.folder, server.data / _COPIES / Path(log.folder).name
         present = _segments(folder)
         for segment in (folder / name for name in present | _segments(copies)):
             if segment.name not in present and any(log.age(folder / n) < log.age(segment) for n in present):
                 (copies / segment.name).unlink(missing_ok=True)  # PostgreSQL removes the oldest ones
                 continue
-            copy = log.settled(segment, _read_copy(copies / segment.name))
-            content = log.settled(segment, whole := segment.read_bytes() if segment.name in present else b"")
-            if _has_changed(copy, content) or (
-                log.folder == _STATUS and _lacks_commits(server, checkpoint, segment, copy, whole)
-            ):
-                return f"{segment} has lost the outcome of some of the ledger's transactions"
-            if content != copy:
-                new_copies[copies / segment.name] = content
-    for path, content in new_copies.items():
-        for folder in (path.parent.parent, path.parent):  # but never a data folder that is gone
-            folder.mkdir(0o700, exist_ok=True)
-        write_private(path, base64.b64encode(zlib.compress(content)).decode())
-    return None
+            saved = _read_copy(copies / segment.name)
+            whole = segment.read_bytes() if segment.name in present else b""
+            copy, content = log.settled(segment, saved), log.settled(segment, whole)
+            is_lost = _has_changed(copy, content)
+            if log.folder == _STATUS and not is_lost:
+                copied = max(0, len(copy.rstrip(b"\0")) - 1)
+                unfinished = _not_committed(segment, whole, copied, next_transaction)
+                # A crash leaves a few settled transactions without a status, but never a block's 32,768.
+                is_lost = BLANK in content[copied:] or wal.has_a_commit_of(server, unfinished, checkpoint)
+            if is_lost:
+                losses.add(f"{segment} has lost the outcome of some of the ledger's transactions")
+            elif content != saved:
+                _write_copy(copies / segment.name, content)
+    return losses
 
 
 def _status_before(transaction: int) -> _Log:
     return _Log(_STATUS, 2**32 // 4, transaction // 4, bytes([4 ** (transaction % 4) - 1]))
 
 
-def _logs(checkpoint: Checkpoint) -> list[_Log]:
+def _logs(checkpoint: Checkpoint, next_transaction: int) -> list[_Log]:
     def members_before(number: int) -> int:
         block, group = divmod(number // 4, _GROUPS_A_BLOCK)
         return block * BLOCK + group * _GROUP
 
     last_members = b"\xff" * (checkpoint.next_member % 4)
     return [
-        _status_before(checkpoint.oldest_transaction),
+        _status_before(checkpoint.oldest_running or next_transaction),
         _Log("pg_multixact/offsets", 2**32 * 4, checkpoint.next_multixact * 4, b"\0"),
         _Log(
             "pg_multixact/members",
@@ -110,6 +113,13 @@ def _read_copy(path: Path) -> bytes:
         return b""
 
 
+def _write_copy(path: Path, content: bytes) -> None:
+    with contextlib.suppress(OSError):  # on a full disk, the former copy stays the witness
+        for folder in (path.parent.parent, path.parent):  # but never a data folder that is gone
+            folder.mkdir(0o700, exist_ok=True)
+        write_private(path, base64.b64encode(zlib.compress(content)).decode())
+
+
 def _has_changed(copy: bytes, content: bytes) -> bool:
     """Zeros may have been filled in since the copy was made, also within its last byte."""
     if content.startswith(copy := copy.rstrip(b"\0")):
@@ -118,18 +128,14 @@ def _has_changed(copy: bytes, content: bytes) -> bool:
     return differs or bool(copy[-1] & ~content[len(copy) - 1])
 
 
-def _lacks_commits(server: Server, checkpoint: Checkpoint, segment: Path, copy: bytes, whole: bytes) -> bool:
-    """Judges what has no copy yet. A crash leaves a few transactions without a status, not 32,768."""
-    content = _status_before(checkpoint.next_transaction).settled(segment, whole)
-    copied = max(0, len(copy.rstrip(b"\0")) - 1)
-    if BLANK in content[copied:]:
-        return True
+def _not_committed(segment: Path, whole: bytes, start: int, next_transaction: int) -> set[int]:
+    """Returns the transactions that had begun and may have lost their commit, from the byte `start` on."""
+    content = _status_before(next_transaction).settled(segment, whole)
     first = int(segment.name, 16) * _SEGMENT * 4
-    doubtful = {
+    return {
         first + 4 * at + place
-        for at in range(copied, len(content))
+        for at in range(start, len(content))
         if content[at] not in _ALL_ENDED
         for place in range(4)
         if content[at] >> 2 * place & 3 != _COMMITTED
-    } - set(range(checkpoint.next_transaction, checkpoint.next_transaction + 4))
-    return bool(doubtful and doubtful & wal.last_commits(server, checkpoint))
+    } - set(range(next_transaction, next_transaction + 4))

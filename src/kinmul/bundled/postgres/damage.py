@@ -1,16 +1,25 @@
-"""Finds the damage to a ledger's disk that PostgreSQL's checksums miss, and takes that disk out of use.
+"""Finds the damage to a ledger's disk that PostgreSQL's checksums miss, and sets that disk's data aside.
 
 PostgreSQL believes zeros: a blank block is an unused one, and a transaction without a status never
 committed. So whatever it has written needs a witness in another file. `blanks` compares the tables with
 their indexes, and `commit_log` compares the transactions' status with a copy.
+
+Any of these may raise a false alarm, and on all standbys at once, since they replay the same log. So:
+
+- Data is set aside only if a second look, after a flush, finds the same loss.
+- It is then examined again and again, and counts again as soon as nothing is found.
+- It stays on the disk until a copy that is no older has replaced it (`losses.holds_more`).
+- If no other copy is left, `kinmul accept-loss` has it count in spite of what was found.
 """
 
 import contextlib
 import json
 import logging
+import re
 import time
+from collections.abc import Callable
 
-from kinmul.bundled.postgres import blanks, commit_log
+from kinmul.bundled.postgres import blanks, blocks, commit_log
 from kinmul.bundled.postgres.server import Server
 from kinmul.ledger import connect
 from kinmul.ledger.replicas import files
@@ -19,33 +28,32 @@ from kinmul.supervision.private_files import write_private
 
 log = logging.getLogger(__name__)
 
-_LIST = "kinmul.tables"  # in the data folder, so that a copy has it too
+# These two are in the data folder, so that a copy has them too.
+_LIST = "kinmul.tables"
+_EXCUSED = "kinmul.excused"  # the losses that the operator has accepted, and PostgreSQL's false alarms
+_RELATION = re.compile(r"\d+(_fsm|_vm)?")  # the name of the first file of a table or an index
 _POLL_S = 5
 _REST_S, _REST_FACTOR = 60, 100  # between searches, so that they take at most a hundredth of the time
 
 
 def examine(server: Server) -> bool:
-    """Whether the data is damaged. It is then marked, and no longer counts as data.
+    """Returns whether the data is set aside after this examination. It then no longer counts as data.
 
     Only files are read, so PostgreSQL may be running, stopped or crashed.
     """
-    examine_commit_log(server)
-    tables = _listed(server) if _is_whole(server) else []
-    with contextlib.suppress(FileNotFoundError, NodeFailed):  # the whole folder may be replaced
-        lost = blanks.lost(server, tables)
-        files_of_lost = {file for file, _ in lost}
-        suspects = [table for table in tables if files_of_lost.intersection(table[1:])]
-        if confirmed := lost & blanks.lost(server, suspects):
-            file, block = min(confirmed)
-            name = next(name for name, *own in suspects if file in own)
-            _mark(server, f"block {block} of the ledger's table {name} is lost from {server.data / file}")
+    if server.damage.exists():
+        _take_back_if_sound(server)
+    else:
+        examine_commit_log(server)
+        with contextlib.suppress(FileNotFoundError, NodeFailed):  # the whole folder may be replaced
+            _look_twice(server, _lost_blocks)
     return server.damage.exists()
 
 
 def examine_running(server: Server) -> bool:
     """Like `examine`, but first asks PostgreSQL which tables it has now."""
     _ask_postgres(server)
-    return examine(server)
+    return server.damage.exists() or examine(server)
 
 
 def examine_stopped(server: Server) -> None:
@@ -53,7 +61,7 @@ def examine_stopped(server: Server) -> None:
     if not examine(server) and server.has_data:
         with contextlib.suppress(NodeFailed, OSError):  # it says why when it is started to serve
             tables = json.loads(server.ask_privately(files.TABLES))
-            _mark_lost(server, blanks.absent_files(server, tables))
+            _set_aside(server, _as_losses(server, blanks.absent_files(server, tables)))
             if _note_tables(server, tables):
                 examine(server)
 
@@ -61,8 +69,7 @@ def examine_stopped(server: Server) -> None:
 def examine_commit_log(server: Server) -> None:
     """Also brings the commit log's copy up to date, so call it after each checkpoint and each stop."""
     with contextlib.suppress(OSError, NodeFailed):
-        if _is_whole(server) and commit_log.examine(server) and (loss := commit_log.examine(server)):
-            _mark(server, loss)
+        _look_twice(server, commit_log.examine)
 
 
 def keep_examining(server: Server) -> None:
@@ -84,28 +91,105 @@ def keep_examining(server: Server) -> None:
         time.sleep(_POLL_S if started_at else _POLL_S / 10)
 
 
-def _is_whole(server: Server) -> bool:
-    return server.has_data and not (server.data / "backup_label").exists()  # a copy needs its log first
+def accept(server: Server) -> None:
+    """Lets data that was set aside count again, whatever it has lost so far. Later losses still count."""
+    losses = set(server.damage.read_text(errors="replace").splitlines())
+    for look in _ALL_LOOKS:
+        with contextlib.suppress(OSError, NodeFailed):
+            losses |= look(server)
+    _excuse(server, losses)
+    server.record_loss(time.time_ns() // 1000)  # it may have lost a revocation, and no mark would show that
+    server.damage.unlink(missing_ok=True)
+    log.warning("this disk's data is used again, since the operator has accepted its losses")
 
 
-def _mark(server: Server, damage: str) -> None:
-    log.error("%s; this disk's data is not used any more", damage)
-    write_private(server.damage, damage)
+def _look_twice(server: Server, look: Callable[[Server], set[str]]) -> None:
+    is_whole = server.has_data and not (server.data / "backup_label").exists()  # a copy needs its log first
+    if is_whole and (suspected := _not_excused(server, look(server))):
+        log.warning("looking again after a flush, since it seems that %s", min(suspected))
+        files.flush(server.config, server.node)
+        _set_aside(server, suspected & look(server))
 
 
-def _mark_lost(server: Server, lost: set[str]) -> None:
-    if lost:
-        _mark(server, f"the ledger's file {server.data / min(lost)} is missing or empty")
+def _set_aside(server: Server, losses: set[str]) -> None:
+    if losses := _not_excused(server, losses):
+        log.error("%s; this disk's data is not used any more", min(losses))
+        write_private(server.damage, "\n".join(sorted(losses)))
+
+
+def _take_back_if_sound(server: Server) -> None:
+    with contextlib.suppress(OSError, NodeFailed):  # what cannot be examined stays aside
+        if not any(_not_excused(server, look(server)) for look in _ALL_LOOKS):
+            server.damage.unlink()
+            log.warning("this disk's data is used again, since nothing is wrong with it now")
+
+
+def _not_excused(server: Server, losses: set[str]) -> set[str]:
+    excused = _excused(server) if losses else []
+    return {loss for loss in losses if _on_any_node(server, loss) not in excused}
+
+
+def _excuse(server: Server, losses: set[str]) -> None:
+    lines = [*_excused(server), *(_on_any_node(server, loss) for loss in losses)]
+    write_private(server.data / _EXCUSED, "\n".join(lines))
+
+
+def _excused(server: Server) -> list[str]:
+    file = server.data / _EXCUSED
+    return file.read_text(errors="replace").splitlines() if file.exists() else []
+
+
+def _on_any_node(server: Server, loss: str) -> str:
+    return loss.replace(f"{server.data}/", "")
+
+
+def _lost_blocks(server: Server) -> set[str]:
+    tables = _listed(server)
+    names = {file: name for name, *own in tables for file in own}
+    return {
+        f"block {block} of the ledger's table {names[file]} is lost from {server.data / file}"
+        for file, block in blanks.lost(server, tables)
+    }
+
+
+def _rotten_blocks(server: Server) -> set[str]:
+    """Reads every block, at about 15 MB/s. So it is only for data that is under suspicion already."""
+    rotten = set()
+    for file in (*server.data.glob("base/*/*"), *server.data.glob("global/*")):
+        with contextlib.suppress(FileNotFoundError):  # its table was dropped
+            for number, block in enumerate(blocks.of_file(file) if _RELATION.fullmatch(file.name) else ()):
+                if block != blocks.BLANK and not blocks.is_intact(block, number):
+                    rotten.add(f"block {number} of {file} fails its checksum")
+    return rotten
+
+
+def _absent_files(server: Server) -> set[str]:
+    return _as_losses(server, blanks.absent_files(server, _listed(server)))
+
+
+def _as_losses(server: Server, absent: set[str]) -> set[str]:
+    return {f"the ledger's file {server.data / file} is missing or empty" for file in absent}
+
+
+_ALL_LOOKS = commit_log.examine, _absent_files, _lost_blocks, _rotten_blocks
 
 
 def _ask_postgres(server: Server) -> files.Files | None:
     """A bad checksum gives errors and no wrong answer, so a single ledger goes on with one."""
     if said := files.ask(server.config, server.node):
-        if said.checksum_failures and server.has_data and connect.is_replicated(server.config):
-            _mark(server, f"a block in {server.data} has failed its checksum")
-        _mark_lost(server, _lost_files(server, said))
+        if said.checksum_failed_at and connect.is_replicated(server.config):
+            _confirm_bad_checksum(server, f"a checksum failed at {said.checksum_failed_at}")
+        _set_aside(server, _as_losses(server, _lost_files(server, said)))
         _note_tables(server, said.tables)
     return said
+
+
+def _confirm_bad_checksum(server: Server, alarm: str) -> None:
+    """PostgreSQL also counts a block that a standby's copy has read while it was being written."""
+    if _not_excused(server, {alarm}):
+        _look_twice(server, _rotten_blocks)
+        if server.has_data:
+            _excuse(server, {alarm})
 
 
 def _lost_files(server: Server, said: files.Files) -> set[str]:

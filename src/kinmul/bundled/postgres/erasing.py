@@ -39,6 +39,8 @@ def _erase_if_due(server: Server) -> None:
             return
         rewriting.rewrite_sample_ids(config, node)
         files.hold_in_memory(config, node)
+        for _ in range(rewriting.segments_ahead(config, node)):
+            rewriting.end_segment(config, node)
         kept = kept_segments(config)
         for _ in range(kept + 1):  # slowly, or a standby that is away for a moment would need a whole copy
             rewriting.end_segment(config, node)

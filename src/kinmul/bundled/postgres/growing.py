@@ -24,7 +24,7 @@ def empty_voters(disks: Mapping[str, str], nodes: Sequence[str]) -> list[str]:
     return [
         name
         for name, disk in disks.items()
-        if name in nodes and (disk == "emptied" or (disk == "new" and not is_newcomer(name, nodes)))
+        if name in nodes and disk != "data" and not (disk == "new" and is_newcomer(name, nodes))
     ]
 
 

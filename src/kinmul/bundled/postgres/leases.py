@@ -15,7 +15,8 @@ from kinmul.supervision import history
 
 log = logging.getLogger(__name__)
 
-PREFIX = "/kinmul/leases/"  # for each live node: "data", "emptied" or "new", then the ID of its run
+# For each live node: "data", "emptied", "new" or "damaged", then the ID of its run, then any damage.
+PREFIX = "/kinmul/leases/"
 _RUNS = "/kinmul/runs/"  # the ID of each node's latest run, which outlasts its lease
 _ALL_EMPTY = "/kinmul/all-empty"  # the leases' values at a moment when no node held data
 _LEASE_S = 4
@@ -52,7 +53,7 @@ class Lease:
         """
         values = self._etcd.read(PREFIX)
         others = (node.name for node in self._server.config.nodes_of("ledger") if node.name != self._name)
-        if not any(values.get(name, "data").startswith("data") for name in others):
+        if not any(values.get(name, "data").startswith(("data", "damaged")) for name in others):
             self._etcd.put(_ALL_EMPTY, "\n".join(values.values()))
             return True
         return self.value in self._etcd.read(_ALL_EMPTY).get("", "").splitlines()
@@ -76,7 +77,7 @@ class Lease:
             with contextlib.suppress(Unavailable):
                 if int(etcd.call("lease/keepalive", ID=lease)["result"].get("TTL", 0)) <= 0:
                     return
-                if (value := f"{self._disk()} {self.run}") != written:
+                if (value := self._describe()) != written:
                     etcd.put(PREFIX + self._name, value, lease)
                     self.value = written = value
                 self._held = lease, time.monotonic() - granted
@@ -95,11 +96,14 @@ class Lease:
                 elif leader and age_s > _LEASE_S:  # in a new etcd, the others need time to get their leases
                     self._depose_if_expired(leader)
 
-    def _disk(self) -> str:
+    def _describe(self) -> str:
         server = self._server
         if server.has_data:
-            return "data"
-        return "emptied" if history.held_data(server.config, server.node, server.directory) else "new"
+            return f"data {self.run}"
+        if loss := server.first_loss():
+            return f"damaged {self.run} {loss}"
+        has_held_data = history.held_data(server.config, server.node, server.directory)
+        return f"{'emptied' if has_held_data else 'new'} {self.run}"
 
     def _depose_if_expired(self, leader: str) -> None:
         if patroni.depose(self._etcd, leader, unless=PREFIX + leader):

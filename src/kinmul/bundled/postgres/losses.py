@@ -16,7 +16,7 @@ from kinmul.bundled.postgres.etcd import Etcd
 from kinmul.bundled.postgres.server import Server
 from kinmul.config import Config, Node
 from kinmul.errors import Unavailable
-from kinmul.ledger.replicas import positions
+from kinmul.ledger.replicas import positions, rewriting
 from kinmul.ledger.replicas.positions import Position, Standby
 from kinmul.supervision import credentials, history
 from kinmul.supervision.private_files import write_private
@@ -28,6 +28,7 @@ STORED_MARK = "stored-mark"
 EMPTY = Standby((0, 0), suspect=True)  # the vote of a node without data
 CONFIRMED = "/kinmul/confirmed/"  # for each node, the highest confirmed position that it knows of
 _ACCEPTED = "/kinmul/accepted-loss"  # the leases' values when the operator spoke; any restart changes them
+_LOST_UNTIL = "/kinmul/lost-until"  # when that was
 REMEDY = "put the right disks back, or run `kinmul accept-loss` to go on with what is left"
 _RECOVERY_S = 600
 _POLL_S = 1
@@ -53,6 +54,7 @@ def witness(etcd: Etcd, server: Server) -> None:
                 publish(etcd, server.node.name, own)
             elif known > own:
                 history.record_count(*place, known[0] << 64 | known[1])
+            record_if_accepted(etcd, server)  # in case this node leads before the command has ended
         time.sleep(_POLL_S)
 
 
@@ -67,13 +69,13 @@ def note_marks(server: Server) -> None:
 
 
 def holds_more(server: Server, primary: Node) -> bool:
-    """Whether this node has confirmed commits that the primary lacks.
+    """Whether this node has confirmed commits that the primary lacks, be its data in use or set aside.
 
     A number is replicated before its mark is made, so a stored mark that the primary never issued proves it.
     So does one that is recorded as confirmed without a mark. Any other number may be one that a deposed
     primary never confirmed, unless a coordinator misses it too.
     """
-    if not server.has_data:
+    if not (server.has_data or server.damage.exists()):
         return False
     own = positions.marks(server.config, server.node) or _noted_marks(server)
     if not own.issued:
@@ -109,13 +111,18 @@ def possible_loss(voters: Mapping[str, Standby], nodes: Collection[str], reached
     return None
 
 
-def is_accepted(etcd: Etcd) -> bool:
-    return etcd.read(_ACCEPTED).get("") == _runs(etcd)
-
-
 def accept(etcd: Etcd) -> None:
     """It holds until any ledger node restarts, so it never covers a later loss."""
-    etcd.put(_ACCEPTED, _runs(etcd))
+    etcd.swap({}, {_ACCEPTED: _runs(etcd), _LOST_UNTIL: str(time.time_ns() // 1000)})
+
+
+def record_if_accepted(etcd: Etcd, server: Server) -> bool:
+    """Returns whether the operator has accepted a loss. This node's PostgreSQL then knows of it too."""
+    if not (server.has_data and (said := etcd.read(_ACCEPTED).get("")) and said == _runs(etcd)):
+        return False
+    server.record_loss(int(etcd.read(_LOST_UNTIL).get("", 0)))
+    rewriting.reload_settings(server.config, server.node)
+    return True
 
 
 def await_commit(etcd: Etcd, beyond: Position) -> None:

@@ -116,10 +116,10 @@ def _empty_voters(config: Config, etcd: Etcd) -> dict[str, Standby]:
     return dict.fromkeys(growing.empty_voters(leases.disks(etcd), names), losses.EMPTY)
 
 
-def _may_begin_anew(etcd: Etcd, directory: Path, own: Standby, reached: Position) -> bool:
+def _may_begin_anew(etcd: Etcd, server: Server, own: Standby, reached: Position) -> bool:
     """Whether the ledger is to begin with this node's data, because it is new or the operator has said so."""
-    only_copy = directory / losses.ONLY_COPY
-    if losses.is_accepted(etcd) or (own.position[0] == _FIRST_TIMELINE and not reached[0]):
+    only_copy = server.directory / losses.ONLY_COPY
+    if losses.record_if_accepted(etcd, server) or (own.position[0] == _FIRST_TIMELINE and not reached[0]):
         write_private(only_copy, "")  # it may have to be elected again before anybody has copied it
         return True
     return only_copy.exists() and own.position >= reached
@@ -161,7 +161,8 @@ def _remove_partial_segments(data: Path, own: Standby) -> bool:
 def main(directory: Path, name: str) -> None:
     config = load(directory / CONFIG_FILE)
     nodes = {node.name: node for node in config.nodes_of("ledger")}
-    if damage.examine_running(Server(config, nodes[name], directory)):
+    server = Server(config, nodes[name], directory)
+    if damage.examine_running(server):
         sys.exit(f"the data of {name} is damaged")
     etcd = Etcd(config.nodes_of("etcd"), Credentials.within(directory), nodes[name].host)
     votes: dict[str, Standby | None] = dict.fromkeys(nodes)
@@ -181,7 +182,7 @@ def main(directory: Path, name: str) -> None:
                 sys.exit(f"{name} is no longer the leader")
             if chosen == name and _remove_partial_segments(directory / "data", voters[name]):
                 loss = losses.possible_loss(voters, nodes, reached := losses.confirmed(etcd))
-                if not loss or _may_begin_anew(etcd, directory, voters[name], reached):
+                if not loss or _may_begin_anew(etcd, server, voters[name], reached):
                     if claim.secure(directory / "data", voters, len(nodes), after=reached[0]):
                         return
                 elif polls % 80 == 0:

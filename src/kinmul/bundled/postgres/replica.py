@@ -15,6 +15,7 @@ from kinmul.bundled.postgres import (
     damage,
     growing,
     health,
+    last_resort,
     leases,
     losses,
     patroni,
@@ -150,16 +151,18 @@ class Replica:
             self._stand_aside()
 
     def _await_source(self) -> None:
-        """Returns when there is a primary to copy from, or no node holds data any more."""
+        """Returns when there is a primary to copy from, our own data counts again, or no node has any."""
         self._suspect.touch()
         self._server.ready.unlink(missing_ok=True)
         self._only_copy.unlink(missing_ok=True)
         log.info("this node has no data, and will copy the primary's")
-        while True:
+        while not self._server.has_data:
             with contextlib.suppress(Unavailable):
                 if patroni.leader(self._etcd) == self._name:  # from before the disk was lost
                     self._etcd.swap({patroni.LEADER_KEY: self._name}, {patroni.LEADER_KEY: None})
-                if self._find_source() or not self._can_copy(leases.disks(self._etcd)):
+                if self._server.damage.exists() and last_resort.is_accepted(self._etcd, self._lease):
+                    damage.accept(self._server)
+                elif self._find_source() or not self._may_get_data(leases.disks(self._etcd)):
                     return
             self._children.pause(_POLL_S)
 
@@ -170,10 +173,9 @@ class Replica:
             if not self._lease.value or not self._etcd.knows_its_version():
                 return False
             disks = leases.disks(self._etcd)
-            if self._name in disks and (server.has_data or self._can_copy(disks)):
+            if self._name in disks and (server.has_data or self._may_get_data(disks)):
                 return True
             if self._lease.value.startswith("emptied") and self._lease.all_are_empty():
-                server.refuse_if_damaged()
                 history.refuse_if_emptied(server.config, server.node, server.directory)
             if disks == dict.fromkeys(self._nodes, "new") and self._name == next(iter(self._nodes)):
                 for key in ("initialize", "history", "status"):  # of a ledger that was given up
@@ -182,6 +184,9 @@ class Replica:
                 log.info("creating the ledger")
                 server.create()
         return False
+
+    def _may_get_data(self, disks: dict[str, str]) -> bool:
+        return self._can_copy(disks) or "damaged" in disks.values()
 
     def _can_copy(self, disks: dict[str, str]) -> bool:
         return any(disk == "data" for name, disk in disks.items() if name != self._name)

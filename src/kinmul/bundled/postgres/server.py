@@ -19,7 +19,7 @@ import psutil
 
 from kinmul import disks
 from kinmul.config import Config, Node
-from kinmul.ledger.connect import DATABASE, SUPERUSER, USER
+from kinmul.ledger.connect import DATABASE, LOST_UNTIL, SUPERUSER, USER
 from kinmul.ledger.replicas import durability
 from kinmul.net.tls import for_ledger
 from kinmul.supervision.children import Child, Children, NodeFailed, send, tree
@@ -83,6 +83,10 @@ def _prepare_socket(folder: Path, port: int) -> None:
             (folder / f".s.PGSQL.{port}.lock").unlink(missing_ok=True)
 
 
+def _options(settings: dict[str, str]) -> list[str]:
+    return [f"--{key}={value}" for key, value in settings.items()]
+
+
 def unprivileged(*argv: str | Path) -> list[str]:
     """The command, without root's capabilities, which PostgreSQL will not run with.
 
@@ -93,10 +97,12 @@ def unprivileged(*argv: str | Path) -> list[str]:
 
 
 class Checkpoint(NamedTuple):
+    """The last checkpoint that this disk has flushed. A standby may have replayed later ones."""
+
     redo: int  # the position from which the log would be replayed
     segment: str  # the name of the log's file with that position
-    oldest_transaction: int  # all before it had ended
-    next_transaction: int
+    record: str  # the position of the checkpoint's own record in the log
+    oldest_running: int  # all transactions before it had ended by `redo`. 0 at a shutdown, when none ran
     next_multixact: int  # a multixact is a set of transactions at one row
     next_member: int  # of a multixact
 
@@ -120,7 +126,7 @@ class Server:
 
     @property
     def damage(self) -> Path:
-        """A file that says what the data has lost, if anything. Such data is kept until it is replaced."""
+        """A file that exists while the data is set aside, with a line for each loss. See damage.py."""
         return self.data / "kinmul.damage"
 
     @property
@@ -128,18 +134,22 @@ class Server:
         control = self.data / "global" / "pg_control"
         return self.replacement.exists() or (not self.damage.exists() and control.exists())
 
-    def refuse_if_damaged(self) -> None:
-        """For a node that has no other to copy from."""
-        if self.damage.exists():
-            raise NodeFailed(
-                f"{self.damage.read_text()}, and no other node has a sound copy. It would answer wrongly, "
-                "so check the disk, and restore a backup (docs/backup.md)"
-            )
+    def first_loss(self) -> str:
+        """Returns why the data has been set aside, or "" if it has not."""
+        with contextlib.suppress(FileNotFoundError):
+            return self.damage.read_text(errors="replace").partition("\n")[0] or f"{self.damage} exists"
+        return ""
 
     @property
     def ready(self) -> Path:
         """A file that exists once the node serves, or as a standby has caught up."""
         return self.directory / "ready"
+
+    @property
+    def has_lost_its_socket(self) -> bool:
+        """Whether the running server's socket is gone, as when somebody has cleared /tmp."""
+        folder = self.config.ledger_socket
+        return bool(folder) and not os.path.exists(f"{folder}/.s.PGSQL.{self.node.port}")
 
     def says(self, status: str) -> bool:
         """Whether the running server calls itself "ready", or "stopping"."""
@@ -152,8 +162,7 @@ class Server:
         if folder := self.config.ledger_socket:
             _prepare_socket(Path(folder), self.node.port)
             settings |= {"listen_addresses": "", "unix_socket_directories": folder}
-        options = [f"--{key}={value}" for key, value in settings.items()]
-        argv = unprivileged(programs(self.config) / "postgres", "-D", self.data, *options)
+        argv = unprivileged(programs(self.config) / "postgres", "-D", self.data, *_options(settings))
         return children.start(name, argv, stop_signal=signal.SIGINT, death_signal=signal.SIGQUIT, grace_s=30)
 
     def settings(self) -> dict[str, str]:
@@ -192,6 +201,15 @@ class Server:
         draft.rename(self.data)
         disks.sync(self.directory, self.directory.parent)
 
+    def record_loss(self, until: int) -> None:
+        """Has the service treat this disk as an old one, and so refuse all until `kinmul accept-loss` ends.
+
+        `until` is in microseconds since 1970. A running server must then reload its settings.
+        """
+        file, line = self.data / "postgresql.auto.conf", f"{LOST_UNTIL} = '{until}'\n"
+        if line not in (settings := file.read_text()):
+            write_private(file, settings + line)
+
     def finish_replacing(self) -> None:
         """Puts a replacement in place, if there is one, and removes drafts. It may be cut short anywhere."""
         if self.replacement.exists():
@@ -224,23 +242,23 @@ class Server:
         return not state and not (self.data / "backup_label").exists()
 
     def last_checkpoint(self) -> Checkpoint:
-        said = dict(re.findall(r"Latest checkpoint's (.*?): *(.*)", self._run("pg_controldata", self.data)))
+        control = self._run("pg_controldata", self.data)
+        said = dict(re.findall(r"Latest checkpoint(?:'s)? (.*?): *(.*)", control))
         if "REDO location" not in said:
             raise NodeFailed("pg_controldata was cut short")
         high, low = said["REDO location"].split("/")
-        next_transaction = int(said["NextXID"].split(":")[1])
         return Checkpoint(
             int(high, 16) << 32 | int(low, 16),
             said["REDO WAL file"],
-            int(said["oldestActiveXID"]) or next_transaction,
-            next_transaction,
+            said["location"],
+            int(said["oldestActiveXID"]),
             int(said["NextMultiXactId"]),
             int(said["NextMultiOffset"]),
         )
 
     def ask_privately(self, query: str) -> str:
         """The one value of a query, from a PostgreSQL that runs only for it. Not for a replica."""
-        options = "--single", "-j", "-D", self.data, "--exit_on_error=on", "--dynamic_shared_memory_type=mmap"
+        options = ["--single", "-j", "-D", str(self.data), "--exit_on_error=on", *_options(_SETTINGS)]
         if value := re.search(' = "(.*)"', self._run("postgres", *options, DATABASE, stdin=query + "\n")):
             return value[1]
         raise NodeFailed("PostgreSQL gave no answer")

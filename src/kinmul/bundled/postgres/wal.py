@@ -26,12 +26,27 @@ def is_dropped(server: Server, file: str, since: Checkpoint) -> bool:
     return any(re.search(rf" {file}\b", record) for record in _records(server, since, "--rmgr=Transaction"))
 
 
-def last_commits(server: Server, before: Checkpoint) -> set[int]:
-    """The transactions that committed before the checkpoint, in its segment or the previous one."""
+def next_transaction(server: Server, checkpoint: Checkpoint) -> int:
+    """Returns the first transaction that had not begun at the checkpoint.
+
+    pg_control's NextXID will not do. A standby raises that at each checkpoint that it replays, and flushes
+    its files only minutes later.
+    """
+    timeline = int(checkpoint.segment[:8], 16)
+    record = "".join(_dump(server, f"--start={checkpoint.record}", f"--timeline={timeline}", "--limit=1"))
+    if found := re.search(r"CHECKPOINT_.*; xid \d+:(\d+);", record):
+        return int(found[1])
+    raise NodeFailed(f"pg_waldump finds no checkpoint at {checkpoint.record}")
+
+
+def has_a_commit_of(server: Server, transactions: set[int], before: Checkpoint) -> bool:
+    """Whether one of these committed before the checkpoint, in its segment or the previous one."""
+    if not transactions:
+        return False
     names = [name for name in _segments(server) if before.segment[:8] <= name <= before.segment]
     dump = "".join(line for name in names[-2:] for line in _dump(server, "--rmgr=Transaction", name))
     commits = re.findall(r"tx: +(\d+), lsn: (\w+)/(\w+).* desc: COMMIT ", dump)
-    return {int(number) for number, high, low in commits if _position(high, low) < before.redo}
+    return any(int(number) in transactions and _position(*at) < before.redo for number, *at in commits)
 
 
 def _records(server: Server, since: Checkpoint, *only: str) -> Iterator[str]:

@@ -1,10 +1,12 @@
 """What one PostgreSQL says about its own files."""
 
 import contextlib
+import time
 from datetime import datetime
 from typing import NamedTuple
 
 import psycopg
+from psycopg.conninfo import make_conninfo
 
 from kinmul.config import Config, Node
 from kinmul.ledger import connect
@@ -17,16 +19,18 @@ TABLES = """SELECT jsonb_agg(files ORDER BY files) FROM (
     WHERE indisvalid AND relkind IN ('r', 't') AND relpersistence = 'p'
         AND pg_index_column_has_property(indexrelid, 1, 'orderable')
     GROUP BY indrelid, relname) AS tables"""
-_STATE = "SELECT coalesce(sum(checksum_failures), 0), pg_postmaster_start_time() FROM pg_stat_database"
+_STATE = "SELECT max(checksum_last_failure), pg_postmaster_start_time() FROM pg_stat_database"
 # PostgreSQL does not keep a table that it scans if that would take over a quarter of its memory.
 _SMALL_TABLES = """SELECT oid::regclass::text FROM pg_class
     WHERE relkind = 'r' AND relpersistence = 'p' AND relowner = current_user::regrole
         AND relpages < (SELECT setting::int / 4 FROM pg_settings WHERE name = 'shared_buffers')"""
+_LAGS = "SELECT 1 WHERE pg_is_in_recovery() AND pg_last_wal_replay_lsn() < %s::pg_lsn"
+_FLUSH_S, _REPLAY_S = 30, 5
 
 
 class Files(NamedTuple):
     tables: list[list[str]]  # for each its name, its file and those of its indexes
-    checksum_failures: int
+    checksum_failed_at: datetime | None
     started_at: datetime
 
 
@@ -34,11 +38,30 @@ def ask(config: Config, node: Node) -> Files | None:
     """None if it does not answer."""
     try:
         with connect.with_deadline(connect.dsn_of_node(config, node), 3) as connection:
-            [(failures, started_at)] = connection.execute(_STATE)
+            [(failed_at, started_at)] = connection.execute(_STATE)
             [(tables,)] = connection.execute(TABLES)
     except psycopg.Error:
         return None
-    return Files([files for files in tables if all(files)], int(failures), started_at)  # unless just dropped
+    return Files([files for files in tables if all(files)], failed_at, started_at)  # unless just dropped
+
+
+def flush(config: Config, node: Node) -> None:
+    """Has the node's PostgreSQL, if it runs, write out what it holds in memory.
+
+    A standby writes only when it has replayed a new checkpoint, so the primary makes one first.
+    """
+    own, primary = (
+        make_conninfo(dsn, user=connect.SUPERUSER)
+        for dsn in (connect.dsn_of_node(config, node), connect.dsn(config))
+    )
+    with contextlib.suppress(psycopg.Error), connect.with_deadline(own, 2 * _FLUSH_S) as here:
+        with contextlib.suppress(psycopg.Error), connect.with_deadline(primary, _FLUSH_S) as there:
+            there.execute("CHECKPOINT")
+            [end] = there.execute("SELECT pg_current_wal_lsn()")
+            deadline = time.monotonic() + _REPLAY_S
+            while here.execute(_LAGS, end).fetchone() and time.monotonic() < deadline:
+                time.sleep(0.05)
+        here.execute("CHECKPOINT")
 
 
 def hold_in_memory(config: Config, node: Node) -> None:

@@ -32,6 +32,12 @@ def is_primary(config: Config, node: Node) -> bool:
     return not _run(config, node, "SELECT pg_is_in_recovery()")
 
 
+def segments_ahead(config: Config, node: Node) -> int:
+    """Counts the log's files that wait to be used. Version 0.3.0 left old rows in those after a crash."""
+    current = "pg_walfile_name(pg_current_wal_lsn())"
+    return int(_run(config, node, f"SELECT count(*) FROM pg_ls_waldir() WHERE name > {current}"))
+
+
 def end_segment(config: Config, node: Node) -> None:
     """Of the log. It writes a message first, since an empty segment would not be ended."""
     _run(config, node, "SELECT pg_logical_emit_message(false, 'kinmul', ''), pg_switch_wal()")
@@ -39,6 +45,10 @@ def end_segment(config: Config, node: Node) -> None:
 
 def remove_old_segments(config: Config, node: Node) -> None:
     _run(config, node, "CHECKPOINT")
+
+
+def reload_settings(config: Config, node: Node) -> None:
+    _run(config, node, "SELECT pg_reload_conf()")
 
 
 def _run(config: Config, node: Node, statement: str) -> Any:

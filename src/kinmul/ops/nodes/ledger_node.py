@@ -8,13 +8,15 @@ from pathlib import Path
 from kinmul.bundled.postgres import damage, erasing
 from kinmul.bundled.postgres.server import Server
 from kinmul.config import Config, Node
-from kinmul.ledger.connect import AUTHENTICATION
+from kinmul.ledger.connect import AUTHENTICATION, NOTHING_FROM_HOME
 from kinmul.supervision import history
-from kinmul.supervision.children import Children, Stopping, require_alive
+from kinmul.supervision.children import Child, Children, NodeFailed, Stopping, require_alive
 
 
 def run(config: Config, node: Node, directory: Path) -> None:
-    os.environ["PGREQUIREAUTH"] = AUTHENTICATION  # for Patroni, the standbys and PostgreSQL's tools
+    # For Patroni, the standbys and PostgreSQL's tools.
+    os.environ["PGREQUIREAUTH"] = AUTHENTICATION
+    os.environ |= {f"PG{name.upper()}": value for name, value in NOTHING_FROM_HOME.items()}
     server = Server(config, node, directory.resolve())
     server.ready.unlink(missing_ok=True)
     server.finish_replacing()
@@ -33,19 +35,48 @@ def run(config: Config, node: Node, directory: Path) -> None:
             Replica(server, children).run()
 
 
+def damaged_and_alone(config: Config, cluster: Path, directory: Path | None) -> Server | None:
+    """Returns the only ledger if it has set its data aside. Its folder is `directory`, or in `cluster`."""
+    if len(nodes := config.nodes_of("ledger")) != 1:
+        return None
+    server = Server(config, nodes[0], (directory or cluster / nodes[0].name).resolve())
+    return server if server.first_loss() else None
+
+
+def advice(server: Server) -> str:
+    return (
+        f"{server.first_loss()}, and no other node has a sound copy. It may answer wrongly, so check the "
+        "disk, and restore a backup (docs/backup.md). To go on with this disk, run `kinmul accept-loss "
+        f"--config FILE --dir {server.directory}` as the ledger's account"
+    )
+
+
 def _run_alone(server: Server, children: Children) -> None:
     server.clear_stale_lock(children)
     damage.examine_stopped(server)
-    server.refuse_if_damaged()
+    _refuse_if_damaged(server)
     if not server.has_data:
         history.refuse_if_emptied(server.config, server.node, server.directory)
         server.create()
     history.record(server.config, server.node, server.directory)
-    postgres = server.start(children, "postgres")
-    children.wait_for("PostgreSQL to recover", lambda: server.says("ready"), postgres, timeout_s=3600)
+    postgres = _start(server, children)
     server.ready.touch()
     threading.Thread(target=damage.keep_examining, args=(server,), daemon=True).start()
     while True:
         require_alive([postgres])
-        server.refuse_if_damaged()
+        _refuse_if_damaged(server)
+        if server.has_lost_its_socket:
+            children.stop(postgres)
+            postgres = _start(server, children)
         children.pause(1)
+
+
+def _start(server: Server, children: Children) -> Child:
+    postgres = server.start(children, "postgres")
+    children.wait_for("PostgreSQL to recover", lambda: server.says("ready"), postgres, timeout_s=3600)
+    return postgres
+
+
+def _refuse_if_damaged(server: Server) -> None:
+    if server.damage.exists():
+        raise NodeFailed(advice(server))
