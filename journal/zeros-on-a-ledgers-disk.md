@@ -37,7 +37,7 @@ A search every minute leaves a gap, in which the primary may read a block that h
 | compare each fetched row's key | It stops one wrong answer, and neither `not-found` nor the loss. |
 | compare indexes and tables in SQL | A scan marks the entries of a blank block as dead, which destroys the evidence. |
 | look at each transaction's count of blocks read from disk | Another session, or autovacuum, may have been the one to read the blank block. |
-| hold the tables in PostgreSQL's memory | Done for those of up to 32 MB, the most that a scan keeps. A million jobs take 4 GB. |
+| hold the tables in PostgreSQL's memory | Done, at first only for those of up to 32 MB, the most that an ordinary scan keeps. A scan by position keeps any table, and the memory now grows with the data. |
 | find a block that was filled again | Done, by its rows with two keys. The service then stops instead of answering wrongly for ever. |
 
 Erasing rewrites two tables with their indexes, which would destroy a lost block's witness on every replica. So a search comes first.
@@ -45,6 +45,7 @@ Erasing rewrites two tables with their indexes, which would destroy a lost block
 ## False alarms
 
 One would stop a sound service, so we searched PostgreSQL 18 and 15 in a loop under inserts, deletions, vacuums, rewrites, checkpoints and kills. In 1,095 searches and 86 kills there was none.
+But all of those were on a primary, and busy standbys then [raised one at once](false-alarms.md).
 
 Reading found one in the former search: after a crash between the emptying of a rewritten table and of its index, the table seemed lost. The log now tells that it was dropped. A key that is seen twice
 is no damage either, since a split of an index may have reached the disk by half.

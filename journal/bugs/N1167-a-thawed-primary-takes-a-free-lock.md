@@ -12,4 +12,4 @@ Status: fixed. Found by a reviewing model.
 
 **Cost.** It depends on the name of a method of Patroni's. If that changes, the node does not start.
 
-**What remains.** A Patroni that is frozen for over 20 s between reading its own lock and renewing it makes the lock anew, if nobody holds it. There the supervisor must still be quicker.
+A second way to the same end was [N2909](N2909-patroni-makes-an-expired-lock-anew.md).

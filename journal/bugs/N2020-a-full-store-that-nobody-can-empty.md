@@ -8,7 +8,7 @@ Status: fixed. Found by a testing model.
 
 **Fix.** A key still waits for a mark or for the witnesses, but it is handed out if neither can be had, as a read is answered. The ledger may then go back unnoticed to before that key. So keys are now numbered by the ledger's clock, and the next key is still later than the lost one.
 
-**What remains.** Say that the ledger goes back unnoticed to before such a key, and that the request with this key is still waiting somewhere. It can then undo a later change that was sent over HTTP without a key. The client always sends one.
+A lost key could still undo a change that had none, which was [N2908](N2908-a-lost-key-undoes-a-change-without-a-key.md).
 
 **What we did not choose.** Confirming a deletion without witnesses would let an old ledger bring the cohort back unnoticed. Sending the deletion without a key would undo [N57](N57-a-request-given-up-undoes-later-ones.md).
 

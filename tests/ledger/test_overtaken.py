@@ -91,3 +91,17 @@ async def test_a_key_that_the_ledger_has_lost_is_older_than_the_next(desk: Desk,
     for key in lost:
         with pytest.raises(Refused, match=OVERTAKEN):
             await ledger.sharing.share("ann", cohort.id, "bob", key)
+
+
+async def test_a_key_that_the_ledger_has_lost_does_not_undo_a_change_without_a_key(
+    desk: Desk, ledger: Ledger
+):
+    """N2908. The old disk's last key is from an hour before the ledger's start, and the lost one is newer."""
+    cohort, sql = await desk.cohort(), desk.server.sql
+    await ledger.users.issue_key()
+    [started] = sql("SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1e6)::bigint")
+    sql(f"UPDATE turns SET turn = {started} - 3600e6")
+    await ledger.sharing.unshare("ann", cohort.id, None, None)
+    with pytest.raises(Refused, match=OVERTAKEN):
+        await ledger.sharing.share("ann", cohort.id, "bob", f"turn-{started - 10**6}-0")
+    assert await ledger.sharing.share("ann", cohort.id, "bob", await ledger.users.issue_key())

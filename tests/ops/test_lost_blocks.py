@@ -15,6 +15,7 @@ from kinmul.bundled.postgres import blanks, blocks, commit_log, damage, erasing,
 from kinmul.bundled.postgres.server import Server, programs, unprivileged
 from kinmul.ledger import connect
 from kinmul.ledger.replicas import durability, files, positions
+from tests.open_bugs.marker import BugShows, open_bug
 from tests.ops.ledgers import configuration, until
 
 
@@ -66,10 +67,10 @@ def write(path, content, at=0):
 
 
 @contextlib.contextmanager
-def connected(server):
+def connected(server, *more):
     options = ["-D", server.data, "-h", server.node.host, "-p", server.node.port, "-k", ""]
     options += [f"--{key}={value}" for key, value in server.settings().items()]
-    with subprocess.Popen(unprivileged(programs(server.config) / "postgres", *options)) as postgres:
+    with subprocess.Popen(unprivileged(programs(server.config) / "postgres", *options, *more)) as postgres:
         try:
             until("PostgreSQL to start", lambda: server.says("ready"))
             with psycopg.connect(
@@ -177,11 +178,30 @@ def test_the_log_is_read_once_however_many_tables_have_changed_since_the_checkpo
     assert len(passes) == 1 and len(passes[0]) >= 10
 
 
+@pytest.mark.parametrize("blocks", [3400, pytest.param(256, marks=open_bug("N1081"))])
+def test_a_table_keeps_its_rows_if_it_fits_into_postgresqls_memory(server, blocks):
+    """It has 885 blocks, and an ordinary scan keeps a table only if that takes under a quarter."""
+    ask(server, "INSERT INTO t SELECT generate_series(1000, 199999)", "VACUUM ANALYZE t")
+    with connected(server, f"--shared_buffers={blocks}") as connection:
+        files.hold_in_memory(server.config, server.node)
+        write(server.data / files_of(server)[0], bytes(8192), 200 * 8192)
+        if connection.execute("SELECT n FROM t WHERE ctid = '(200,1)'").fetchone() is None:
+            raise BugShows("a row is missing, and there was no error")
+
+
+@pytest.mark.parametrize(("data", "machine", "held"), [(0, 64, 1), (3, 64, 12), (30, 64, 16), (0, 2, 0.5)])
+def test_postgresqls_memory_leaves_room_for_the_data_to_grow(original, tmp_path, data, machine, held):
+    (tmp_path / "data/base").mkdir(parents=True)
+    with (tmp_path / "data/base/table").open("wb") as file:
+        file.truncate(data << 30)
+    settings = Server(original.config, original.node, tmp_path, machine << 30).settings()
+    assert settings["shared_buffers"] == f"{int(held * 1024)}MB"
+
+
 def test_a_block_of_a_large_table_that_goes_blank_is_found_by_the_next_search(server):
-    """N1081: until then its rows are missed, which docs/promises.md states as a limit."""
-    ask(server, "ALTER SYSTEM SET shared_buffers = 256", "INSERT INTO t SELECT generate_series(1000, 99999)")
-    ask(server, "ANALYZE t")
-    with connected(server) as connection:
+    """N1081: until then its rows are missed."""
+    ask(server, "INSERT INTO t SELECT generate_series(1000, 99999)", "ANALYZE t")
+    with connected(server, "--shared_buffers=256") as connection:
         files.hold_in_memory(server.config, server.node)
         assert not damage.examine_running(server)
         write(server.data / files_of(server)[0], bytes(8192), 200 * 8192)

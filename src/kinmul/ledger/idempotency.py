@@ -21,19 +21,19 @@ ADMINISTRATORS = ""  # they count as one sender
 _EVERY_SLOT = -2  # its turn holds for all. That of slot -1 is the last that was issued
 _TURN = re.compile(r"turn-([0-9]{1,18})-")
 
-# By the clock, so that a new key comes after those that an old disk of the ledger has never heard of.
-_ISSUE = """
-INSERT INTO turns VALUES (-1, (extract(epoch FROM clock_timestamp()) * 1e6)::bigint)
+# Later than every key so far, also those that the ledger has lost by starting on an old disk.
+_NEXT_TURN = """greatest((SELECT max(turn) + 1 FROM turns WHERE slot = -1),
+    (extract(epoch FROM pg_postmaster_start_time()) * 1e6)::bigint)"""
+# By the clock, so that a key which is lost in that way is earlier than the ledger's next start.
+_ISSUE = f"""
+INSERT INTO turns SELECT -1, greatest({_NEXT_TURN}, (extract(epoch FROM clock_timestamp()) * 1e6)::bigint)
 ON CONFLICT (slot) DO UPDATE SET turn = greatest(turns.turn + 1, excluded.turn) RETURNING turn
 """
 # A change without a turn counts as later than all that were handed out.
-_TAKE_TURN = """
-INSERT INTO turns SELECT %(slot)s, least(%(turn)s::bigint, coalesce(max(turn), 0) + 1)
-FROM turns WHERE slot = -1
+_TAKE_TURN = f"""
+INSERT INTO turns SELECT %(slot)s, least(%(turn)s::bigint, {_NEXT_TURN})
 ON CONFLICT (slot) DO UPDATE SET turn = greatest(turns.turn, excluded.turn);
 """
-
-_NEXT_TURN = "(SELECT coalesce(max(turn), 0) + 1 FROM turns WHERE slot = -1)"
 
 # A part of a WITH clause, and the condition that goes with it. Where %(key)s is NULL, that always holds.
 FRESH = f"""fresh AS (

@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import signal
+import subprocess
+import sys
 
 from kinmul.bundled.postgres import leases, patroni
 from kinmul.errors import Unavailable
@@ -133,6 +135,30 @@ def test_a_primary_takes_no_free_lock_even_while_its_supervisor_is_frozen(ledger
         ledgers.signal(signal.SIGCONT, primary, *standbys)
     ledgers.await_whole()
     assert not ledgers.lost()
+
+
+# Patroni's own client takes a lock, and reads it. The lease then ends, as while Patroni is frozen.
+RENEWING_LATE = """
+import json, os, sys
+from kinmul.bundled.postgres import elected_only
+from patroni.dcs import get_dcs
+elected_only.replace_methods()
+etcd = get_dcs(json.load(open(sys.argv[1])) | dict(scope="trial", ttl=60, retry_timeout=60, loop_wait=1))
+assert etcd.attempt_to_acquire_leader()
+while not (cluster := etcd.get_cluster()).leader:
+    pass
+print(etcd.update_leader(cluster, None))
+etcd._client.call_rpc("/lease/revoke", {"ID": etcd._lease})
+print(etcd.update_leader(cluster, None), flush=True)
+os._exit(0)
+"""
+
+
+def test_a_lock_that_has_expired_since_it_was_read_is_not_made_anew(ledgers: Ledgers) -> None:
+    """N2909."""
+    argv = [sys.executable, "-c", RENEWING_LATE, ledgers.folder(ledgers.replicas[0]) / "patroni.yml"]
+    assert subprocess.check_output(argv, text=True).split() == ["True", "False"]
+    assert "leader" not in ledgers.etcd().read("/kinmul/trial/")
 
 
 def test_a_primary_with_commits_that_no_standby_has_is_rewound(ledgers: Ledgers) -> None:

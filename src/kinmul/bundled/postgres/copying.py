@@ -5,7 +5,6 @@ Patroni deletes before it copies, and `pg_rewind` overwrites in place, so neithe
 
 import contextlib
 import logging
-import os
 import secrets
 import shutil
 from pathlib import Path
@@ -81,10 +80,6 @@ def _await(child: Child, children: Children, etcd: Etcd, primary: Node, draft: P
             raise Unavailable(f"{primary.name} is no longer the primary")
         if ended and leader:
             return
-        before, size = size, _size(draft / "base")
+        before, size = size, postgres.bytes_in(draft / "base")
         stalls = 0 if size > before else stalls + 1
     raise Unavailable(f"nothing has come from {primary.name} for {_STALLED_POLLS * _POLL_S:.0f} s")
-
-
-def _size(folder: Path) -> int:
-    return sum(os.path.getsize(f"{root}/{name}") for root, _, names in os.walk(folder) for name in names)

@@ -18,7 +18,7 @@ from typing import NamedTuple
 import psutil
 
 from kinmul import disks
-from kinmul.config import Config, Node
+from kinmul.config import GIB, MIB, Config, Node
 from kinmul.ledger.connect import DATABASE, LOST_UNTIL, SUPERUSER, USER
 from kinmul.ledger.replicas import durability
 from kinmul.net.tls import for_ledger
@@ -83,6 +83,10 @@ def _prepare_socket(folder: Path, port: int) -> None:
             (folder / f".s.PGSQL.{port}.lock").unlink(missing_ok=True)
 
 
+def bytes_in(folder: Path) -> int:
+    return sum(os.path.getsize(f"{root}/{name}") for root, _, names in os.walk(folder) for name in names)
+
+
 def _options(settings: dict[str, str]) -> list[str]:
     return [f"--{key}={value}" for key, value in settings.items()]
 
@@ -114,6 +118,7 @@ class Server:
     config: Config
     node: Node
     directory: Path
+    machine_bytes: int = 0  # the memory of its machine, if it is to be started
 
     @property
     def data(self) -> Path:
@@ -177,10 +182,19 @@ class Server:
             write_private(self.directory / name, text)
         return {
             **_SETTINGS,
+            "shared_buffers": f"{self._memory_bytes() // MIB}MB",
             **{name: str(self.directory / name) for name in files},
             **({"ssl": "on"} if tls else {}),
             **durability.describe_filesystem(self.directory),
         }
+
+    def _memory_bytes(self) -> int:
+        """Returns how much of the data PostgreSQL may hold in memory, where no disk can turn it to zeros.
+
+        That is four times today's data, so that it can grow, and at most a quarter of the machine's memory.
+        """
+        wanted = max(GIB, 4 * bytes_in(self.data / "base"))
+        return max(128 * MIB, min(wanted, self.machine_bytes // 4))
 
     def create(self) -> None:
         """Makes the data folder, whole or not at all."""

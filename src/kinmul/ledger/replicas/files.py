@@ -20,12 +20,16 @@ TABLES = """SELECT jsonb_agg(files ORDER BY files) FROM (
         AND pg_index_column_has_property(indexrelid, 1, 'orderable')
     GROUP BY indrelid, relname) AS tables"""
 _STATE = "SELECT max(checksum_last_failure), pg_postmaster_start_time() FROM pg_stat_database"
-# PostgreSQL does not keep a table that it scans if that would take over a quarter of its memory.
-_SMALL_TABLES = """SELECT oid::regclass::text FROM pg_class
-    WHERE relkind = 'r' AND relpersistence = 'p' AND relowner = current_user::regrole
-        AND relpages < (SELECT setting::int / 4 FROM pg_settings WHERE name = 'shared_buffers')"""
+# The smallest tables that together fill at most half of PostgreSQL's memory. The rest is for the indexes.
+_FITTING_TABLES = """SELECT name FROM (
+    SELECT oid::regclass::text AS name, sum(relpages) OVER (ORDER BY relpages, oid) AS blocks
+    FROM pg_class WHERE relkind IN ('r', 't') AND relpersistence = 'p') AS tables
+    WHERE blocks <= (SELECT setting::int / 2 FROM pg_settings WHERE name = 'shared_buffers')"""
+# A scan by position leaves its blocks in memory. An ordinary one does so only if the table is small.
+_BY_POSITION = """SET enable_seqscan = off; SET enable_indexonlyscan = off; SET jit = off;
+    SET max_parallel_workers_per_gather = 0; SET lock_timeout = 1"""
 _LAGS = "SELECT 1 WHERE pg_is_in_recovery() AND pg_last_wal_replay_lsn() < %s::pg_lsn"
-_FLUSH_S, _REPLAY_S = 30, 5
+_FLUSH_S, _REPLAY_S, _READING_S = 30, 5, 60
 
 
 class Files(NamedTuple):
@@ -65,12 +69,10 @@ def flush(config: Config, node: Node) -> None:
 
 
 def hold_in_memory(config: Config, node: Node) -> None:
-    """Has PostgreSQL read its small tables now, so that it meets no block that the disk loses later."""
-    with (
-        contextlib.suppress(psycopg.Error),
-        connect.with_deadline(connect.dsn_of_node(config, node), 10) as connection,
-    ):
-        connection.execute("SET enable_indexonlyscan = off; SET max_parallel_workers_per_gather = 0")
-        for (table,) in connection.execute(_SMALL_TABLES).fetchall():
-            with contextlib.suppress(psycopg.errors.LockNotAvailable):
-                connection.execute(f"LOCK {table} IN ACCESS SHARE MODE NOWAIT; SELECT count(*) FROM {table}")
+    """Has PostgreSQL read its tables now, so that it meets no block that the disk loses later."""
+    dsn = make_conninfo(connect.dsn_of_node(config, node), user=connect.SUPERUSER)
+    with contextlib.suppress(psycopg.Error), connect.with_deadline(dsn, _READING_S) as connection:
+        connection.execute(_BY_POSITION)
+        for (table,) in connection.execute(_FITTING_TABLES).fetchall():
+            with contextlib.suppress(psycopg.errors.LockNotAvailable, psycopg.errors.UndefinedTable):
+                connection.execute(f"SELECT count(*) FROM {table} WHERE ctid >= '(0,0)'")

@@ -9,6 +9,7 @@ from kinmul.bundled.postgres import damage, erasing
 from kinmul.bundled.postgres.server import Server
 from kinmul.config import Config, Node
 from kinmul.ledger.connect import AUTHENTICATION, NOTHING_FROM_HOME
+from kinmul.ops import sizing
 from kinmul.supervision import history
 from kinmul.supervision.children import Child, Children, NodeFailed, Stopping, require_alive
 
@@ -17,7 +18,7 @@ def run(config: Config, node: Node, directory: Path) -> None:
     # For Patroni, the standbys and PostgreSQL's tools.
     os.environ["PGREQUIREAUTH"] = AUTHENTICATION
     os.environ |= {f"PG{name.upper()}": value for name, value in NOTHING_FROM_HOME.items()}
-    server = Server(config, node, directory.resolve())
+    server = Server(config, node, directory.resolve(), sizing.Machine.here(directory).memory_bytes)
     server.ready.unlink(missing_ok=True)
     server.finish_replacing()
     erasing.keep_erasing(server)
