@@ -7,6 +7,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
+| N1081 | [If the ledger has outgrown its memory, a block that goes blank is noticed only after some minutes](N1081-a-block-goes-blank-under-the-running-ledger.md) | a testing model |
 | R2720 | [A waiting job's note blames kinmul for a faulty machine](R2720-a-waiting-job-blames-kinmul-for-a-faulty-machine.md) | a testing model |
 | R2621 | [Mixed traffic on one-core workers takes about twice as long as in 0.2.0](R2621-mixed-traffic-is-slower-than-in-0-2-0.md) | a run on 600 workers |
 | R2620 | [Small downloads can throttle a large one, long after they have ended](R2620-small-downloads-throttle-a-large-one.md) | a run on 96 machines |
@@ -18,6 +19,16 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
+| N2909 | [A Patroni that was frozen just before renewing its lock makes it anew](N2909-patroni-makes-an-expired-lock-anew.md) | a testing model |
+| N2908 | [A key that an old ledger has lost can undo a later change that had no key](N2908-a-lost-key-undoes-a-change-without-a-key.md) | a testing model |
+| N2907 | [`accept-loss` of replicated ledgers can leave a revoked token valid](N2907-an-accepted-loss-of-replicas-keeps-access.md) | a testing model |
+| N2906 | [A coordinator never serves if it may not enter its home folder](N2906-the-ledgers-tls-depends-on-home.md) | a testing model |
+| N2905 | [Clearing /tmp cuts off the ledger of `kinmul up`](N2905-a-cleaned-tmp-cuts-off-the-ledger.md) | a testing model |
+| N2904 | [After one kill of the only ledger, deleted sample IDs stay in its log](N2904-a-killed-ledger-recycles-its-log.md) | a testing model |
+| N2903 | [One restored store machine brings a withdrawn key back](N2903-a-restored-machine-brings-the-old-key-back.md) | a testing model |
+| N2902 | [A passing disk error on two store nodes stops the store for good](N2902-a-passing-error-is-taken-for-damage.md) | a testing model |
+| N2901 | [A ledger's suspicion about its disk is final, and no command can use that disk](N2901-a-suspicion-is-final.md) | a testing model |
+| N2900 | [A busy ledger gives up all its standbys' sound disks](N2900-a-busy-ledger-gives-up-sound-disks.md) | a testing model |
 | N2854 | [An earlier run's matrix stays among those of `--loco`](N2854-an-earlier-runs-matrix-stays-among-the-new.md) | a testing model |
 | N2853 | [`verify` passes a sparse matrix without saying at which cutoff](N2853-verify-does-not-say-which-matrix-it-checked.md) | a testing model |
 | N2852 | [After Ctrl-C, PC-Relate tells the user to fetch KING's job](N2852-ctrl-c-in-pc-relate-offers-kings-job.md) | a testing model |
@@ -87,7 +98,6 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1842 | [A witness counts before its disk has the number, and the workers of one machine count as several](N1842-witnesses-that-count-for-too-much.md) | a reviewing model |
 | N1961 | [`kinmul up` does not start on conda-forge's Python](N1961-conda-forges-python.md) | a testing model |
 | N1960 | [A rotten object on MinIO is taken for throttling for ever](N1960-minios-rot-is-taken-for-throttling.md) | a testing model |
-| N1081 | [A block of a large table that goes blank under the running ledger is noticed only after some minutes](N1081-a-block-goes-blank-under-the-running-ledger.md) | a testing model |
 | N1345 | [PC-Relate distorts the kinships of people who have markers that nearly all of their ancestry's training samples lack](N1345-markers-that-an-ancestry-lacks.md) | simulation |
 | N1502 | [`doctor` does not name a result that is damaged and cannot be computed again](N1502-the-doctor-misses-lost-results.md) | a testing model |
 | N1311 | [Without `--absent ref`, a person who was cut out of a small joint VCF can get too low kinships under `--align`](N1311-a-person-cut-out-of-a-larger-file.md) | a testing model |
