@@ -24,6 +24,7 @@ CLIENT = Step("client", "0.3.0+a", 100, 500, {})
 # Where a step's name is a variable, these are the names that it takes.
 VARIABLES = {
     ("selection.py", "option"): selection._STEPS,
+    ("lines.py", "option"): ["extract", "exclude"],
     ("selection.py", "each"): ["variant-sites", "uncalled-blocks"],
     ("frequencies.py", "option"): BY_CALLS,
     ("pc_relate.py", "fitted.outline.reducer"): ["ancestry", "regression"],

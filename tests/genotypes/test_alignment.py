@@ -1,10 +1,11 @@
 import numpy as np
 import pytest
 
-from kinmul.data.cohorts.alignment import align_markers, match
+from kinmul.data.cohorts.alignment import align_markers
 from kinmul.data.cohorts.sources import open_source
 from kinmul.data.labels import Marker, marker_differences
 from kinmul.errors import Refused
+from tests.genotypes.opening import match
 from tests.genotypes.writers import Study, codes, study, write
 
 FLIP = str.maketrans("ACGT", "TGCA")
@@ -66,8 +67,8 @@ def test_shuffled_swapped_and_flipped_markers_come_back_as_they_were(tmp_path):
 def test_only_what_can_be_told_is_matched(a, b, matches, dropped):
     found = align_markers(in_one_place(a), in_one_place(b))
     assert list(zip(found.a_columns, found.b_columns, found.swapped, strict=True)) == matches
-    assert {k.removeprefix("dropped_"): n for k, n in found.b_report.items() if "dropped" in k} == dropped
-    assert sum(found.a_report.values()) == len(a.split())
+    assert {k.removeprefix("dropped_"): n for k, n in found.dropped(1).items()} == dropped
+    assert len(found.a_columns) + found.dropped(0).total() == len(a.split())
 
 
 def test_a_missing_call_in_a_marker_that_is_dropped_does_no_harm(tmp_path):

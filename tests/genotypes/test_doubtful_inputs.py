@@ -16,12 +16,12 @@ import zstandard
 from kinmul.client.cohorts import deriving
 from kinmul.client.export import kin0
 from kinmul.coordinator.cohorts import labels
-from kinmul.data.cohorts.alignment import align_markers, match
+from kinmul.data.cohorts.alignment import align_markers
 from kinmul.data.cohorts.sources import open_source
 from kinmul.data.labels import Marker, SourceLabels
 from kinmul.errors import Refused
 from kinmul.protocol import models
-from tests.genotypes.opening import open_inputs
+from tests.genotypes.opening import match, open_inputs
 from tests.genotypes.writers import codes, study, vcf_text, write
 
 DATA = study(6, 10)
@@ -68,7 +68,7 @@ def test_a_site_that_counts_its_only_allele_is_not_taken_for_an_indel(indel):
         [Marker("rs1", "1", 5, indel[0], other)] for other in ("0", indel[1], "G" * len(indel[0]))
     )
     for a, b in (site, whole), (whole, site):
-        assert align_markers(a, b).a_report == {"matched": 0, "dropped_ambiguous": 1}
+        assert align_markers(a, b).dropped(0) == {"dropped_ambiguous": 1}
     assert align_markers(site, snp).a_columns == align_markers(whole, whole).a_columns == [0]
 
 

@@ -75,7 +75,7 @@ def appended(path, panel, **options):
 def projected(path, panel, **options):
     numbers = np.column_stack([folded(FREQUENCIES), np.arange(SITES, dtype="f4")])
     held, source = Loadings("panel", numbers, MARKERS).match(
-        open_source(path, **options), Reading(align=True, **options)
+        open_source(path, align=True, **options), Reading(align=True, **options)
     )
     assert numbers_in(held)[1].ravel().tolist() == columns_of(source)
     return source
@@ -267,11 +267,8 @@ def test_extract_keeps_a_variant_that_only_the_other_cohort_names(tmp_path, pane
     person = variant_sites(ALL.take([0]))
     person.markers[::3] = [marker._replace(name=".") for marker in person.markers[::3]]
     path = write(person, tmp_path / "exome.vcf")
-    for road in as_files, stored:
+    for road in ROADS:
         assert_true(road(path, panel, absent="ref", extract=NAMES[:3500]), [0], range(3500))
-    for road in appended, projected:
-        with pytest.raises(Refused, match="give both the same IDs"):
-            road(path, panel, absent="ref", extract=NAMES[:3500])
 
 
 def test_opposite_homozygotes_stay_although_each_file_names_one_allele(tmp_path):

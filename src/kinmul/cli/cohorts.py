@@ -80,8 +80,6 @@ def append(
     with terminal.reading():
         reading = read_lists(reading)
         source = read_batch(in_pattern_order(files), reading)
-    for note in mostly_not_found([source], reading):
-        terminal.note(note)
     with terminal.uploading(source) as progress:
         grown = appending.append(
             client._service, which, source, reading, key=key, progress=progress, note=terminal.note

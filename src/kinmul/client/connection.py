@@ -123,8 +123,6 @@ class Client:
         reading = Reading(missing=missing or Reading.missing, align=align, autosomes=autosomes, **options)
         reading = read_lists(reading)
         source, warn = read_batch(source, reading), partial(warnings.warn, stacklevel=4)
-        for note in mostly_not_found([source], reading):
-            warnings.warn(note, stacklevel=3)
         reference = cohort.id if isinstance(cohort, Cohort) else cohort
         info = append(self._service, reference, source, reading, key=key, progress=progress, note=warn)
         return Cohort(self._service, info)

@@ -7,8 +7,9 @@ exactly one line, and a valid value there.
 import base64
 import os
 from collections import Counter, defaultdict
-from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
+from itertools import pairwise
 from pathlib import Path
 from typing import Any, Literal, NamedTuple, TypeAlias, cast
 
@@ -18,9 +19,13 @@ from numpy.typing import ArrayLike, NDArray
 
 from kinmul.analyses import marker_lists
 from kinmul.analyses.marker_lists import GROUP_NAME, MOST_NUMBERS, Lists
-from kinmul.data.cohorts.chromosomes import plink_names
+from kinmul.data import history
+from kinmul.data.cohorts.absent_steps import ADDED_SITES
+from kinmul.data.cohorts.chromosomes import whole_names
 from kinmul.data.cohorts.source import Source
-from kinmul.data.labels import UNNAMED, Marker, counts_first, same_alleles
+from kinmul.data.formats import frames
+from kinmul.data.labels import UNNAMED, Marker, counts_first, label_text, same_alleles
+from kinmul.data.packing import MISSING
 from kinmul.data.panel import bad_file, check_name
 from kinmul.data.text import read_text, split
 from kinmul.errors import Refused
@@ -52,16 +57,32 @@ class _Given:
         self.kind, self.name, self.file = kind, OPTIONS[kind], cast(models.MarkerFile | None, None)
         self._by_id = defaultdict[str, list[_Line]](list)
         self._by_place: list[_Line] | None = None
-        self._unit = "value"
+        self._unit, self._may_be_rows = "value", False
         if isinstance(given, str | os.PathLike):
             self._read(Path(given))
-        elif hasattr(given, "items"):
-            for number, (name, value) in enumerate(given.items(), 1):
-                self._by_id[str(name)].append(_Line(number, [_text(value)]))
-        elif np.ndim(cast(Any, given)) == 1:
-            self._by_place = [_Line(at, [_text(value)]) for at, value in enumerate(cast(Any, given), 1)]
-        else:
+            return
+        values: Any = given
+        ids: list[str] = []
+        if frames.is_of(values, "xarray", "DataArray") and values.ndim == 1:
+            ids = frames.marker_names(values) or []
+            index = values.indexes.get(values.dims[0])
+            self._may_be_rows = (
+                index is not None and index.dtype.kind in "iu" and ids == list(map(str, index))
+            )
+            values = np.asarray(values)
+        elif frames.is_of(values, "pandas", "Series"):
+            ids = list(map(label_text, values.index))
+            self._may_be_rows = values.index.name is None and values.index.dtype.kind in "iu"
+        elif isinstance(values, Mapping):
+            ids, values = list(map(label_text, values)), list(values.values())
+        elif np.ndim(values) != 1:
             raise bad_file(self.name, "takes a file, a mapping from the markers' IDs, or a flat array")
+        lines = [_Line(number, [_text(value)]) for number, value in enumerate(values, 1)]
+        if not ids or (self._may_be_rows and ids == list(map(str, range(len(ids))))):
+            self._by_place = lines
+            return
+        for name, line in zip(ids, lines, strict=True):
+            self._by_id[name].append(line)
 
     def _read(self, path: Path) -> None:
         check_name(path)
@@ -93,15 +114,34 @@ class _Given:
                     path, "its name has a control character or over 200 characters; rename it"
                 ) from None
 
-    def lines(self, source: Source) -> list[_Line]:
-        """One for each of the source's markers."""
-        if self._by_place is not None:
-            if len(self._by_place) != source.markers:
-                raise bad_file(
-                    self.name, f"has {len(self._by_place):,} values, and {source.markers:,} markers are used"
-                )
-            return self._by_place
+    def lines(self, source: Source, sides: Sequence[Source]) -> list[_Line]:
+        """One for each of the source's markers. `sides` are the one or two cohorts that have those."""
         names = [marker.name for marker in source.labels.markers or ()] or [UNNAMED]
+        by_place = self._by_place
+        # Row numbers begin with 0, so an index without that which has all the IDs is no sorted table's.
+        has_ids = "0" not in self._by_id and self._by_id.keys() >= set(names)
+        if self._may_be_rows and self._by_id and not has_ids:
+            by_place = [line for lines in self._by_id.values() for line in lines]  # as a filter leaves them
+            if any(map(str.isdecimal, names)) or list(self._by_id) != sorted(self._by_id, key=int):
+                raise bad_file(
+                    self.name,
+                    "its index has numbers that may be the markers' IDs or row numbers; if they are IDs, "
+                    "make them strings, and if the values are in the markers' order, pass .to_numpy()",
+                )
+        if by_place is not None:
+            if len(by_place) != source.markers:
+                raise bad_file(
+                    self.name,
+                    f"has {len(by_place):,} values, and {source.markers:,} markers are used; leave out the "
+                    "others, or label the values by the markers' IDs",
+                )
+            if moved := next(filter(_has_another_order, sides), None):
+                raise bad_file(
+                    self.name,
+                    f"has no marker IDs, and the markers of {moved.name} were put in another order when they "
+                    "were matched; give the values by ID, as a dict or a Series",
+                )
+            return by_place
         for name, count in Counter(names).items():
             if name == UNNAMED or count > 1:
                 has = (
@@ -138,13 +178,28 @@ class _Given:
         return np.asarray(np.abs(values))  # so that −0 has the hash of 0
 
     def require(self, lines: list[_Line], are_valid: ArrayLike) -> None:
-        for at in np.flatnonzero(np.logical_not(are_valid))[:1]:
+        faults = np.flatnonzero(np.logical_not(are_valid))
+        for at in faults[:1]:
             number, (value, *_) = lines[at]
+            more = f", and so do {len(faults) - 1:,} more" if len(faults) > 1 else ""
             raise bad_file(
                 self.name,
-                f"{self._unit} {number:,} has {value[:70]!r} where it needs {_WANTED[self.kind]}; "
+                f"{self._unit} {number:,} has {value[:70]!r} where it needs {_WANTED[self.kind]}{more}; "
                 "correct it, or leave that marker out with --exclude",
             )
+
+
+def _has_another_order(source: Source) -> bool:
+    """Whether its markers are not in its files' order. Before 0.3.1, a merge put filled sites last."""
+    parts = history.parts(source.steps)
+    if source.is_reordered or not parts or not any(step.step.endswith(ADDED_SITES) for step in parts[0]):
+        return source.is_reordered
+    markers = source.labels.markers or []
+    runs = 1 + sum(
+        one.chromosome != other.chromosome or one.position > other.position
+        for one, other in pairwise(markers)
+    )
+    return runs > len({marker.chromosome for marker in markers})
 
 
 def _text(value: Any) -> str:
@@ -194,14 +249,15 @@ class MarkerOptions:
         source = max(sources, key=lambda each: (each.labels.names_counted_alleles, bool(each.labels.markers)))
         lists, names = Lists(), list[str]()
         if given := self.given.get("frequencies"):
-            lines = given.lines(source)
-            is_turned = np.fromiter(_turned(given.name, lines, source), bool, len(lines))
-            values = given.numbers(lines, marker_lists.are_frequencies)
+            lines, is_turned = _of_counted_alleles(given.name, given.lines(source, sources), source)
+            values = given.numbers(_with_uncalled(lines, sources), marker_lists.are_frequencies)
             lists = lists._replace(frequencies=np.where(is_turned, 1 - values, values))
         if given := self.given.get("weights"):
-            lists = lists._replace(weights=given.numbers(given.lines(source), marker_lists.are_weights))
+            lists = lists._replace(
+                weights=given.numbers(given.lines(source, sources), marker_lists.are_weights)
+            )
         if self.has_groups:
-            groups = self._groups(source)
+            groups = self._groups(source, sources)
             places = {name: place for place, name in enumerate(dict.fromkeys(groups))}
             start = "not" if self.leave_out else "chr" * self.by_chromosome
             marker_lists.require_names(names := [start + name for name in places])
@@ -212,9 +268,9 @@ class MarkerOptions:
             lists = lists._replace(groups=np.array([places[name] for name in groups], np.uint8))
         return Matched(lists, names)
 
-    def _groups(self, source: Source) -> list[str]:
+    def _groups(self, source: Source, sides: Sequence[Source]) -> list[str]:
         if given := self.given.get("groups"):
-            lines = given.lines(source)
+            lines = given.lines(source, sides)
             groups = [line.fields[0] for line in lines]
             is_name = {
                 name: bool(GROUP_NAME.fullmatch(name)) and name not in _NO_GROUP for name in set(groups)
@@ -225,7 +281,7 @@ class MarkerOptions:
             raise Refused(
                 "bad-input", f"{source.name} names no chromosomes; give the groups with --partition"
             )
-        names = plink_names(source)
+        names = whole_names(source)
         return [names[marker.chromosome].removeprefix("chr") for marker in source.labels.markers or ()]
 
     def unused_groups(self, matched: Matched) -> list[str]:
@@ -254,26 +310,44 @@ class MarkerOptions:
         )
 
 
-def _turned(name: str, lines: list[_Line], source: Source) -> Iterator[bool]:
-    """Says for each marker whether the cohort counts the file's REF.
+def _with_uncalled(lines: list[_Line], sides: Sequence[Source]) -> list[_Line]:
+    """plink2 writes nan for a marker without any call. If it has none here either, 0 leaves it out."""
+    unknown = [at for at, line in enumerate(lines) if line.fields[0].lower() in ("nan", "na")]
+    if not unknown:
+        return lines
+    calls = np.sum([side.take(unknown).count_codes()[:, :MISSING].sum(axis=1) for side in sides], axis=0)
+    uncalled = set(np.array(unknown)[calls == 0].tolist())
+    return [_Line(line.number, ["0"]) if at in uncalled else line for at, line in enumerate(lines)]
+
+
+def _of_counted_alleles(name: str, lines: list[_Line], source: Source) -> tuple[list[_Line], list[bool]]:
+    """Returns each marker's line with only its own ALT, and whether the cohort counts that line's REF.
 
     A bare value is of the counted allele.
     """
     markers = source.labels.markers or []
     if not lines[0].fields[1:]:
-        yield from [False] * len(lines)
-        return
+        return lines, [False] * len(lines)
     if not (source.labels.names_counted_alleles or counts_first(markers, source.steps)):
         raise bad_file(
             name, f"{source.name} does not say which allele it counts; pass its frequencies as an array"
         )
-    for marker, (number, (_, alt, ref)) in zip(markers, lines, strict=True):
-        listed = Marker("", "", 0, alt, ref).alleles
-        as_it_is, turned = same_alleles(marker.alleles, listed), same_alleles(marker.alleles, listed[::-1])
-        if as_it_is == turned:
+    own, is_turned = [], []
+    for marker, (number, (values, alt, ref)) in zip(markers, lines, strict=True):
+        alts = alt.split(",")
+        parts = values.split(",") if alts[1:] else [values]
+        fits = [
+            (value, turned)
+            for value, each in zip(parts, alts, strict=False)
+            for turned, listed in ((False, (each, ref)), (True, (ref, each)))
+            if same_alleles(marker.alleles, Marker("", "", 0, *listed).alleles)
+        ]
+        if len(fits) != 1 or len(parts) != len(alts):
             raise bad_file(
                 name,
                 f"line {number:,} has the alleles {ref[:30]} and {alt[:30]}, and {source.name} has {marker}; "
                 "make the file from genotypes on the same strand, or leave that marker out with --exclude",
             )
-        yield turned
+        own.append(_Line(number, [fits[0][0]]))
+        is_turned.append(fits[0][1])
+    return own, is_turned

@@ -156,7 +156,9 @@ def request_projection(
     with monitor.reading():
         loadings = onto._labelled_loadings() if isinstance(onto, Components) else read_loadings(Path(onto))
         given, reading = resolve(client._service, b), read_lists(reading)
-        [cohort] = read_inputs(given, None, replace(reading, autosomes_if_known=not all_chromosomes))
+        [cohort] = read_inputs(
+            given, None, replace(reading, autosomes_if_known=not all_chromosomes, onto_loadings=True)
+        )
         held, cohort = loadings.match(cohort, reading)
         loadings.require_to_place(held, cohort)
     for note in mostly_not_found([cohort], reading):

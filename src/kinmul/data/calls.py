@@ -56,6 +56,11 @@ def from_alleles(alleles: NDArray[np.signedinteger]) -> tuple[NDArray[np.uint8],
     return (codes & 3).astype(np.uint8), (alleles[..., 2:] != NO_COPY).any(axis=(1, 2))
 
 
+def with_whole_variants(alleles: NDArray[np.signedinteger]) -> NDArray[np.signedinteger]:
+    """Reads ./1 as 0/1, for a merged file, in which a dot is the reference. The last axis is the ploidy."""
+    return np.where((alleles == -1) & (alleles == 1).any(axis=-1, keepdims=True), 0, alleles)
+
+
 def from_dosages(dosages: NDArray[np.floating]) -> tuple[NDArray[np.uint8], NDArray[np.bool_]]:
     """Codes for (markers, samples) dosages, NaN where missing, and which markers have any but 0, 1, 2."""
     absent = np.isnan(dosages).view(np.uint8)

@@ -28,6 +28,7 @@ MALES, FEMALES, FOUNDERS = "Mm", "Ff", "MFU"
 _CONTROL = re.compile(r"[\x00-\x1f\x7f-\x9f\u2028\u2029]")
 HUMAN_AUTOSOMES = 22
 _AFTER_AUTOSOMES = {1: "X", 2: "Y", 3: "XY", 4: "MT"}  # PLINK 1 numbers them on from the last autosome
+PSEUDO_AUTOSOMAL = frozenset({"PAR1", "PAR2", "XY"})  # PLINK's names for the ends of X
 # Human X, Y and MT in RefSeq and in GenBank: of GRCh37 and GRCh38, and then of T2T-CHM13.
 _OTHER_ACCESSIONS = {
     *("NC_000023", "NC_000024", "NC_012920", "NC_001807", "CM000685", "CM000686", "J01415"),
@@ -213,6 +214,16 @@ def comparable(
     return reduce(a, b), reduce(b, a)
 
 
+def with_chromosomes(ours: list[Marker], theirs: Iterable[Marker]) -> list[Marker]:
+    """Gives a frame's markers the other cohort's chromosomes if they have none, so that X stays known."""
+    if ours[0].chromosome:
+        return ours
+    return [
+        own._replace(chromosome=other.chromosome, position=own.position or other.position)
+        for own, other in zip(ours, theirs, strict=True)
+    ]
+
+
 def are_a_frames(counted: list[str] | None, other: list[str] | None) -> bool:
     """Whether stored alleles came from a DataFrame or DataArray."""
     return not any(counted or ()) and all("/" in pair for pair in other or [""])
@@ -276,9 +287,15 @@ def spelling(markers: Iterable[Marker], autosomes: int | None) -> Callable[[str]
 
 
 def places(*sides: Sequence[Marker], autosomes: int | None) -> list[list[tuple[str, int | str]]]:
-    """The normalised chromosome and the position of each cohort's markers."""
-    name = cache(naming(sides, autosomes))
-    return [[(name(marker.chromosome), marker.position or marker.name) for marker in side] for side in sides]
+    """The key of the chromosome and the position of each cohort's markers."""
+    name = naming(sides, autosomes)
+    key = cache(lambda chromosome: whole_chromosome(name(chromosome)))
+    return [[(key(marker.chromosome), marker.position or marker.name) for marker in side] for side in sides]
+
+
+def whole_chromosome(name: str) -> str:
+    """The one key of a chromosome with this normalised name. A pseudo-autosomal site has X's position."""
+    return "X" if name in PSEUDO_AUTOSOMAL else name
 
 
 def naming(sides: Iterable[Sequence[Marker]], autosomes: int | None) -> Callable[[str], str]:
@@ -306,5 +323,8 @@ def bare_name(chromosome: str) -> str:
 
 def _same(a: Marker, b: Marker, autosomes: int | None) -> bool:
     same_name = a.name == b.name or UNNAMED in (a.name, b.name)
-    here, there = ((normalised(each.chromosome, autosomes), each.position or each.name) for each in (a, b))
+    here, there = (
+        (whole_chromosome(normalised(each.chromosome, autosomes)), each.position or each.name)
+        for each in (a, b)
+    )
     return same_name and here == there and same_alleles(a.alleles, b.alleles)

@@ -170,11 +170,14 @@ def refuse_unnamed_contigs(name: str, steps: Iterable[Step]) -> None:
 
 def declared(path: Path) -> Declaration | None:
     """The species that plink2 has written into a .pvar, VCF or BCF file, if any."""
+    found = _DECLARATION.search(header(path))
+    return Declaration(int(found[2]), haploid=found[1] == b"haploidAutosomeCt") if found else None
+
+
+def header(path: Path) -> bytes:
+    """Returns the beginning of a VCF or BCF file, or of a .pgen's .pvar, which has its whole header."""
     headed = map(path.with_suffix, (".pvar", ".pvar.zst")) if path.suffix == ".pgen" else [path]
-    for file in filter(Path.is_file, headed if path.suffix != ".bed" else ()):
-        if found := _DECLARATION.search(_head(file)):
-            return Declaration(int(found[2]), haploid=found[1] == b"haploidAutosomeCt")
-    return None
+    return b"\n".join(map(_head, filter(Path.is_file, headed if path.suffix != ".bed" else ())))
 
 
 def declared_autosomes(path: Path) -> int | None:

@@ -13,6 +13,7 @@ from kinmul.client.transport.transfer import Progress
 from kinmul.data import chunks
 from kinmul.data.cohorts import batch_notes
 from kinmul.data.cohorts.batches import fit, stacked
+from kinmul.data.cohorts.name_lists import mostly_not_found
 from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.source import Source
 from kinmul.errors import Corrupt, Refused, Unavailable
@@ -36,11 +37,14 @@ def append(
     cohort = service.call(models.CohortInfo, "GET", path_of("cohorts", reference))
     labels = labels_of(source)
     # A frame may have the cohort's labels, and yet count other alleles.
-    if source.may_be_centred or not (source.labels.names_counted_alleles and has_markers(cohort, labels)):
+    is_alike = source.labels.names_counted_alleles and has_markers(cohort, labels)
+    if source.may_be_centred or source.filters_wait or not is_alike:
         source = fit(open_stored(service, cohort, "pairwise", omit_ids=True), source, reading)
         labels = labels_of(source)
         if lost := batch_notes.of_alignment(source):
             note(lost)
+    for text in mostly_not_found([source], reading):
+        note(text)
     if cohort.has_marker_labels != bool(source.labels.markers):
         labelled, bare = ("cohort", "batch") if cohort.has_marker_labels else ("batch", "cohort")
         note(

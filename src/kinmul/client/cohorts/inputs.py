@@ -7,10 +7,10 @@ from dataclasses import replace
 
 from kinmul.client.cohorts.cohort import Cohort
 from kinmul.client.transport.service import ServiceConnection, validated
-from kinmul.data.cohorts import absent, files
+from kinmul.data.cohorts import absent, chromosomes, files
 from kinmul.data.cohorts.frequencies import filter_by_calls
 from kinmul.data.cohorts.name_lists import read_lists, refuse_borrowed_lines
-from kinmul.data.cohorts.pairing import extracting_alike, pair
+from kinmul.data.cohorts.pairing import pair
 from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.source import Source
 from kinmul.data.cohorts.sources import Genotypes, only_autosomes, read_source
@@ -27,7 +27,8 @@ def read_inputs(a: Input, b: Input | None, reading: Reading) -> list[Source]:
     sides = [a] if b is None or _same(a, b) else [a, b]
     each = replace(
         read_lists(reading).by_calls(),
-        align=reading.align and len(sides) == 2,
+        align=reading.align and (len(sides) == 2 or reading.onto_loadings),
+        one_of_two=len(sides) == 2,
         autosomes_later=reading.mind is not None and reading.autosomes_if_known and not reading.autosomes,
         filtered_later=reading.drops_missing_calls,
     )
@@ -64,11 +65,12 @@ def read_inputs(a: Input, b: Input | None, reading: Reading) -> list[Source]:
         for side, own in zip(read, readings, strict=True)
     ]
     if len(opened) == 2:
-        for at, (one, other) in enumerate((opened[:], opened[::-1])):
+        chromosomes.refuse_unknown(opened, reading)
+        for one, other in opened, opened[::-1]:
             refuse_borrowed_lines(each.keep, one.labels, other.labels, other.name)
-            if again := extracting_alike(one, other, readings[at]):
-                opened[at] = open_side(sides[at], again)
-    if each.align:  # then --mind counts over the shared markers
+    elif opened[0].filters_wait:  # for the loadings
+        return list(map(only_autosomes, opened)) if each.autosomes_later else opened
+    if each.align and len(opened) == 2:  # then --mind counts over the shared markers
         opened = drop_samples(_paired(opened, each))
     elif len(opened := drop_samples(opened)) == 2:
         opened = _paired(opened, each)

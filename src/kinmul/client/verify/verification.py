@@ -151,7 +151,9 @@ def verify(
     lists = GivenFiles(
         (read_freq, weights, partition), missing == "mean", preparing.folders_of(path, a, b), []
     )
-    prepared = preparing.prepare(record, a, b, batches, reading, path)
+    prepared = preparing.prepare(
+        record, a, b, batches, replace(reading, onto_loadings=onto is not None), path
+    )
     listed = (
         None
         if path.suffix == ".eigenvec" or path.name.endswith(grm_verification.ENDINGS)

@@ -10,6 +10,9 @@ ADDED_SITES = "absent-sites"  # the step that adds such sites to a cohort
 FILLED_SITES, FILLED_CALLS = "absent_sites_taken_for_ref", "absent_calls_taken_for_ref"
 # The counts of the cohort's markers at which a batch got missing calls, and of those that it did not list.
 WITHOUT_CALLS, UNKNOWN_SITES = "markers_without_calls", "absent_sites_taken_for_missing"
+# The counts of the markers that two cohorts of variant sites both lose, and that no later match would use.
+NEVER_ALIGNED, UNSHARED_CHROMOSOMES = "dropped_never_aligned", "dropped_on_unshared_chromosomes"
+LOST_PAR = "pseudo_autosomal_left_out"  # of the markers that --chr or --not-chr has dropped
 _ONLY_SOME = "samples_without_ref_calls"  # earlier versions chose the samples that the word was for
 
 

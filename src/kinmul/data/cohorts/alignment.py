@@ -1,13 +1,14 @@
 """Makes two cohorts count the same alleles at the same markers, and drops the markers that are ambiguous."""
 
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Hashable, Sequence
 from dataclasses import dataclass, replace
-from functools import lru_cache
+from functools import cached_property, lru_cache
 from itertools import chain, count, product
 from typing import Literal
 
 import numpy as np
+from numpy.typing import NDArray
 
 from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.source import Source, describe
@@ -27,6 +28,7 @@ from kinmul.data.panel import unusable
 from kinmul.errors import Refused
 
 Relation = Literal["same", "swapped", "flipped", "flipped_and_swapped", "ambiguous"]
+Reasons = NDArray[np.object_]
 
 FEW = 20  # samples. What a file of so few says of a marker depends much on each one's genotype
 _ODD_RECORDS = 10  # fewer of a kind do not show that PLINK 1 wrote the file, and move no kinship
@@ -38,51 +40,49 @@ _MOST_AT_ONE_POSITION = 32  # more have no real position, and comparing them all
 
 @dataclass(frozen=True)
 class Alignment:
-    """The shared markers, in A's order. Each report accounts for every marker of its cohort."""
+    """The shared markers, in A's order, and what became of the others."""
 
     a_columns: list[int]
     b_columns: list[int]
-    swapped: list[bool]  # B counts the other allele
-    a_report: dict[str, int]
-    b_report: dict[str, int]
+    relations: list[Relation]
+    reasons: tuple[Reasons, Reasons]  # for each marker of A and of B, why it was dropped, or None
+
+    @cached_property
+    def swapped(self) -> list[bool]:
+        """Whether B counts the other allele."""
+        return [how in ("swapped", "flipped_and_swapped") for how in self.relations]
+
+    @cached_property
+    def corrected(self) -> dict[str, int]:
+        return {how: count for how, count in Counter(self.relations).items() if how != "same"}
+
+    def dropped(self, side: int) -> Counter[str]:
+        return Counter(filter(None, self.reasons[side].tolist()))
+
+    def without(self, a_columns: Sequence[int], reason: str) -> "Alignment":
+        """Drops the pairs of these markers of A."""
+        if not a_columns:
+            return self
+        gone, reasons = np.isin(self.a_columns, a_columns), (self.reasons[0].copy(), self.reasons[1].copy())
+        a, b, relations = map(np.array, (self.a_columns, self.b_columns, self.relations))
+        reasons[0][a[gone]] = reasons[1][b[gone]] = reason
+        return Alignment(a[~gone].tolist(), b[~gone].tolist(), relations[~gone].tolist(), reasons)
 
 
-def match(
-    a: Source, b: Source, *, align: bool, allow_marker_loss: bool = False, found: Alignment | None = None
-) -> tuple[Source, Source]:
-    """Returns both with the same columns. Cohorts that differ are aligned if `align`, and else refused.
-
-    `found` is their alignment, if the caller has it already.
-    """
-    if a.axes and a.axes == b.axes[::-1]:
-        raise Refused(
-            "bad-input",
-            f"one input has the axes {a.axes} and the other {b.axes}; make both samples by markers",
-        )
+def same_markers(a: Source, b: Source) -> Source:
+    """Returns B if it has A's markers, reorders it if they are bare names in another order, or refuses."""
     if a.labels.markers is None or b.labels.markers is None:
-        if align:
-            bare = a if a.labels.markers is None else b
-            raise Refused("bad-input", f"--align needs marker labels, and {bare.name} has none")
         _refuse_other_count(a, b, "both need the same markers in the same order")
         _refuse_shuffled_numbers(a if a.labels.markers else b)
-        return a, b
-    if not align:
-        return a, _in_order(a, b, *comparable_markers(a, b))
+        return b
+    return _in_order(a, b, *comparable_markers(a, b))
+
+
+def refuse_unalignable(a: Source, b: Source) -> None:
+    if a.labels.markers is None or b.labels.markers is None:
+        bare = a if a.labels.markers is None else b
+        raise Refused("bad-input", f"--align needs marker labels, and {bare.name} has none")
     _refuse_other_orders(a.labels.markers, b.labels.markers, _order_is_known(a, b))
-    found = found or alignment_of(a, b)
-    _refuse_order_by_calls(a, b, found)
-    _refuse_loss(a, b, found, Reading(allow_marker_loss=allow_marker_loss))
-    a, b = (
-        a.take(found.a_columns).after("align", b.origin, found.a_report),
-        b.take(found.b_columns, found.swapped).after("align", a.origin, found.b_report),
-    )
-    return a, replace(b, labels=replace(b.labels, markers=a.labels.markers))
-
-
-def alignment_of(a: Source, b: Source) -> Alignment:
-    """The markers that two cohorts with marker labels share."""
-    autosomes = recorded_autosomes(a.steps + b.steps)
-    return align_markers(*comparable_markers(a, b), autosomes=autosomes, of_few=_either_is_few(a, b))
 
 
 def comparable_markers(a: Source, b: Source) -> tuple[list[Marker], list[Marker]]:
@@ -93,7 +93,7 @@ def _order_is_known(a: Source, b: Source) -> bool:
     return any(counts_first(side.labels.markers or [], side.steps) for side in (a, b))
 
 
-def _either_is_few(a: Source, b: Source) -> bool:
+def either_is_few(a: Source, b: Source) -> bool:
     """Whether either came from a file of a few samples, whatever was filtered or appended since."""
     return any(side.files and side.steps and side.steps[0].samples <= FEW for side in (a, b))
 
@@ -105,19 +105,19 @@ def align_markers(
     same_set: bool = False,
     autosomes: int | None = None,
     of_few: bool = False,
+    at: Sequence[Sequence[Hashable]] = (),
 ) -> Alignment:
     """`same_set` is for lists that must match in full. There a position does for a marker without a name.
 
-    `of_few` says that one list is of a few samples, whose indels are therefore kept all or none.
+    `of_few` says that one list is of a few samples, whose indels are therefore kept all or none. `at` has
+    the places of both lists' markers, if the caller knows them.
     """
-    firsts: dict[tuple[str, int | str], int] = {}  # a place is numbered by its first marker, of A and then B
-    numbers = map(firsts.setdefault, chain(*places(a, b, autosomes=autosomes)), count())
+    firsts: dict[Hashable, int] = {}  # a place is numbered by its first marker, of A and then B
+    numbers = map(firsts.setdefault, chain(*at or places(a, b, autosomes=autosomes)), count())
     of_a, of_b = np.split(np.fromiter(numbers, np.int64), [len(a)])
     in_a, in_b = (np.bincount(each, minlength=len(a) + len(b)) for each in (of_a, of_b))
-    dropped = (
-        +Counter(dropped_unshared=int((in_b[of_a] == 0).sum())),
-        +Counter(dropped_unshared=int((in_a[of_b] == 0).sum())),
-    )
+    dropped = np.full(len(a), None, object), np.full(len(b), None, object)
+    dropped[0][in_b[of_a] == 0] = dropped[1][in_a[of_b] == 0] = "dropped_unshared"
     # Nearly all places have one marker on each side, and those two fit.
     partners, unsettled = np.full(len(a), -1), in_a * in_b > 0
     alone = np.flatnonzero((in_a * in_b)[of_b] == 1)
@@ -126,32 +126,21 @@ def align_markers(
     relations[of_b[alone]] = found = [_relate(a[i], b[j], same_set) for i, j in pairs]
     fitting = alone[[how not in (None, "ambiguous") for how in found]]
     partners[of_b[fitting]], unsettled[of_b[fitting]] = fitting, False
-    at: defaultdict[int, tuple[dict[int, Marker], dict[int, Marker]]] = defaultdict(lambda: ({}, {}))
+    lines: defaultdict[int, tuple[dict[int, Marker], dict[int, Marker]]] = defaultdict(lambda: ({}, {}))
     for side, (markers, numbered) in enumerate(((a, of_a), (b, of_b))):
         for column in np.flatnonzero(unsettled[numbered]).tolist():
-            at[numbered[column]][side][column] = markers[column]
-    alike = [number for number, place in at.items() if of_few and _has_one_allele(*place)]
+            lines[numbered[column]][side][column] = markers[column]
+    alike = [number for number, place in lines.items() if of_few and _has_one_allele(*place)]
     for number in alike if len(alike) >= _ODD_RECORDS else ():
-        (i,), (j,) = at.pop(number)
+        (i,), (j,) = lines.pop(number)
         partners[i], relations[i] = j, "same"
-    for left, right in at.values():
+    for left, right in lines.values():
         for i, j, how in _pair_off(left, right, dropped, same_set):
             partners[i], relations[i] = j, how
-    if of_few:
-        unfair = _matched_by_genotype(a, np.flatnonzero(partners >= 0).tolist(), list(at.values()))
-        partners[unfair] = -1
-        for report in dropped:
-            report += Counter(dropped_ambiguous=len(unfair))
     shared = np.flatnonzero(partners >= 0)
-    corrected = Counter(relations[shared].tolist())
-    del corrected["same"]
-    return Alignment(
-        shared.tolist(),
-        partners[shared].tolist(),
-        ((relations[shared] == "swapped") | (relations[shared] == "flipped_and_swapped")).tolist(),
-        {"matched": len(shared), **dropped[0]},
-        {"matched": len(shared), **corrected, **dropped[1]},
-    )
+    aligned = Alignment(shared.tolist(), partners[shared].tolist(), relations[shared].tolist(), dropped)
+    unfair = _matched_by_genotype(a, aligned.a_columns, list(lines.values())) if of_few else []
+    return aligned.without(unfair, "dropped_ambiguous")
 
 
 def could_be_same(a: Marker, b: Marker) -> bool:
@@ -200,9 +189,9 @@ def _is_indel(marker: Marker) -> bool:
 
 
 def _pair_off(
-    a: dict[int, Marker], b: dict[int, Marker], dropped: tuple[Counter[str], Counter[str]], same_set: bool
+    a: dict[int, Marker], b: dict[int, Marker], dropped: tuple[Reasons, Reasons], same_set: bool
 ) -> list[tuple[int, int, Relation]]:
-    """Pairs the markers at one position that match exactly one of the other cohort. Counts the rest."""
+    """Pairs the markers at one position that match exactly one of the other cohort. Drops the rest."""
     crowded = max(len(a), len(b)) > _MOST_AT_ONE_POSITION
     fits = [] if crowded else [(i, j, how) for i in a for j in b if (how := _relate(a[i], b[j], same_set))]
     partners = Counter(i for i, _, _ in fits), Counter(j for _, j, _ in fits)
@@ -212,9 +201,9 @@ def _pair_off(
         for column in columns:
             if column not in relations:
                 duplicate = crowded or partners[side][column]
-                dropped[side]["dropped_duplicate" if duplicate else "dropped_other_alleles"] += 1
+                dropped[side][column] = "dropped_duplicate" if duplicate else "dropped_other_alleles"
             elif relations[column] == "ambiguous":
-                dropped[side]["dropped_ambiguous"] += 1
+                dropped[side][column] = "dropped_ambiguous"
     return [fit for fit in unique if fit[2] != "ambiguous"]
 
 
@@ -271,7 +260,6 @@ def _relate_lone_alleles(a: tuple[str, str], b: tuple[str, str]) -> Relation | N
 
 
 def _in_order(a: Source, b: Source, left: list[Marker], right: list[Marker]) -> Source:
-    """Returns B if its markers are A's, or reorders it if they are bare names in another order."""
     autosomes = recorded_autosomes(a.steps + b.steps)
     why = (
         marker_differences(left, right, autosomes=autosomes)
@@ -285,7 +273,7 @@ def _in_order(a: Source, b: Source, left: list[Marker], right: list[Marker]) -> 
     by_name = not left[0].counted
     if by_name and len(columns) == a.markers and not marker_differences(left, (right[j] for j in columns)):
         moved = sum(i != j for i, j in enumerate(columns))
-        return b.take(columns).after("reorder", a.origin, {"reordered": moved})
+        return replace(b.take(columns), is_reordered=True).after("reorder", a.origin, {"reordered": moved})
     hint = "; if its columns are samples, pass its transpose" if by_name and not columns else ""
     raise Refused("bad-input", f"{a.name} and {b.name}: {why}{hint}")
 
@@ -310,12 +298,12 @@ def _refuse_other_orders(a: list[Marker], b: list[Marker], order_is_known: bool)
         )
 
 
-def _refuse_order_by_calls(a: Source, b: Source, found: Alignment) -> None:
+def _refuse_order_by_calls(a: Source, b: Source, report: dict[str, int]) -> None:
     """Beside a frame, swapped markers are dropped. PLINK 1 swaps just those at which a few people are 1/1."""
-    dropped = found.a_report.get("dropped_other_alleles", 0)
+    dropped = report.get("dropped_other_alleles", 0)
     has_frame = not all(side.labels.names_counted_alleles for side in (a, b))
     is_few = any((side.steps[0] if side.steps else side).samples <= FEW for side in (a, b))
-    if has_frame and is_few and dropped >= max(_ODD_RECORDS, _MOST_OF_FEW * len(found.a_columns)):
+    if has_frame and is_few and dropped >= max(_ODD_RECORDS, _MOST_OF_FEW * report["matched"]):
         raise Refused(
             "bad-input",
             f"{a.name} and {b.name} count different alleles at {dropped:,} markers, and for so few samples "
@@ -343,11 +331,15 @@ def _refuse_other_count(a: Source, b: Source, remedy: str) -> None:
         )
 
 
-def _refuse_loss(a: Source, b: Source, found: Alignment, reading: Reading) -> None:
-    """Compares with the cohort that has fewer markers, since a SNP array matches little of a sequenced one.
+def refuse_alignment(
+    a: Source, b: Source, report: dict[str, int], sizes: tuple[int, int], reading: Reading
+) -> None:
+    """Refuses if too few markers have matched. `report` is A's, and `sizes` count the markers that took part.
 
+    It compares with the cohort that has fewer markers, since a SNP array matches little of a sequenced one.
     Markers that were dropped as unusable count as lost too, so that two losses cannot each stay under half.
     """
+    _refuse_order_by_calls(a, b, report)
     remedy = "check that both are on the same genome build"
     if not all(side.labels.names_counted_alleles for side in (a, b)):
         remedy += ", and that they give their markers the same names, since one has no alleles to go by"
@@ -357,12 +349,11 @@ def _refuse_loss(a: Source, b: Source, found: Alignment, reading: Reading) -> No
             f"{a.name} and {b.name} share no marker that can be aligned; one of them must name both alleles, "
             "or a swap cannot be told from another strand",
         )
-    if not found.a_columns:
+    if not report["matched"]:
         raise Refused(
             "bad-input",
-            f"{a.name} and {b.name} share no marker that can be aligned ({describe(found.a_report)}); "
-            f"{remedy}",
+            f"{a.name} and {b.name} share no marker that can be aligned ({describe(report)}); {remedy}",
         )
-    possible = min(side.markers + unusable(side.report) for side in (a, b))
-    what = f"{a.name} ({describe(a.report | found.a_report)}) and {b.name}: --align matches"
-    reading.refuse_loss(len(found.a_columns), possible, what, remedy)
+    possible = min(size + unusable(side.report) for side, size in zip((a, b), sizes, strict=True))
+    what = f"{a.name} ({describe(a.report | report)}) and {b.name}: --align matches"
+    reading.refuse_loss(report["matched"], possible, what, remedy)

@@ -5,7 +5,12 @@ from itertools import pairwise
 
 import numpy as np
 
-from kinmul.data.cohorts.absent_steps import WITHOUT_CALLS, has_gaps_by_guess
+from kinmul.data.cohorts.absent_steps import (
+    NEVER_ALIGNED,
+    UNSHARED_CHROMOSOMES,
+    WITHOUT_CALLS,
+    has_gaps_by_guess,
+)
 from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.source import Source
 from kinmul.data.cohorts.view import View
@@ -17,6 +22,8 @@ WHY_DROPPED = {
     "dropped_unshared": "that the cohort lacks",
     "dropped_other_alleles": "with other alleles",
     "dropped_ambiguous": "whose strand or alleles are ambiguous",
+    NEVER_ALIGNED: "whose strand is ambiguous or whose alleles are no bases",
+    UNSHARED_CHROMOSOMES: "on chromosomes that only one cohort has",
     "dropped_duplicate": "that are listed twice",
 }
 

@@ -12,7 +12,7 @@ from kinmul.arithmetic.kernel import Packed
 from kinmul.data.cohorts import absent
 from kinmul.data.cohorts.absent_steps import UNKNOWN_SITES, WITHOUT_CALLS
 from kinmul.data.cohorts.pairing import pair
-from kinmul.data.cohorts.reading import Reading
+from kinmul.data.cohorts.reading import BY_CALLS, Reading
 from kinmul.data.cohorts.source import Source, describe
 from kinmul.data.cohorts.sources import Genotypes, read_source
 from kinmul.data.cohorts.view import Numbers, View
@@ -33,7 +33,7 @@ def fit(cohort: View, batch: Source, reading: Reading) -> Source:
     The cohort's markers cannot change, so the batch gets missing calls at those that cannot be matched.
     """
     try:
-        return pair(cohort, batch, replace(reading, align=False))[1]
+        return pair(cohort, _filtered_alone(batch, reading), replace(reading, align=False))[1]
     except Refused:
         if not reading.align:
             raise
@@ -59,6 +59,16 @@ def fit(cohort: View, batch: Source, reading: Reading) -> Source:
     )
     unlisted = matched.steps[-1].counts.get("dropped_unshared", 0)
     return whole.after(APPEND, cohort.origin, {WITHOUT_CALLS: lacking, UNKNOWN_SITES: unlisted})
+
+
+def _filtered_alone(batch: Source, reading: Reading) -> Source:
+    """Applies the filters that were waiting for an alignment, which a batch with the same markers skips."""
+    if not batch.filters_wait:
+        return batch
+    waiting = {
+        option: getattr(reading, option) for option in ("extract", "exclude", "nonfounders", *BY_CALLS)
+    }
+    return read_source(replace(batch, filters_wait=False), Reading(**waiting, allow_marker_loss=True))
 
 
 def stacked(parts: Sequence[Source]) -> Source:

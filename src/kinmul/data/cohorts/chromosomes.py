@@ -1,7 +1,7 @@
 """Chooses chromosomes for --chr and --not-chr, and tells which markers lie on X, Y and MT."""
 
 import re
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from itertools import repeat
 from numbers import Integral
 from operator import itemgetter
@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.data import species
+from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.source import Source
 from kinmul.data.labels import (
     HUMAN_AUTOSOMES,
@@ -19,6 +20,7 @@ from kinmul.data.labels import (
     normalised,
     pedigree_of,
     recorded_autosomes,
+    whole_chromosome,
 )
 from kinmul.errors import Refused
 
@@ -44,6 +46,9 @@ class Choice:
             raise self._refusal("lists no chromosome")
         self._names = {name for word in self._words for name in self._expand(word)}
         self._normalised = {normalised(name, autosomes) for name in self._names}
+        for number, name in enumerate(("PAR1", "PAR2"), (autosomes or HUMAN_AUTOSOMES) + len(_LETTERED) + 1):
+            if str(number) in self._names:  # as plink2 numbers them
+                self._normalised.add(name)
         self.took_for_human = False  # whether a number was taken for X, Y or MT
 
     def __str__(self) -> str:
@@ -77,6 +82,15 @@ class Choice:
         return [lettered.get(number, str(number)) for number in range(low, high + 1)]
 
 
+def refuse_unknown(sides: Sequence[Source], reading: Reading) -> None:
+    """Refuses a name in --chr or --not-chr that neither of two cohorts has."""
+    for option, listed in ("chr", reading.chr), ("not-chr", reading.not_chr):
+        if listed is not None:
+            present = {bare_name(each) for side in sides for each in side.left_out.chromosomes}
+            present.update(*(_census(side).counts for side in sides))
+            Choice(option, listed, None).refuse_unknown(present, f"{sides[0].name}, like {sides[1].name},")
+
+
 def require_human(source: Source) -> None:
     """Refuses a cohort that declares no species, and whose chromosomes are unlike people's."""
     if not recorded_autosomes(source.steps):
@@ -86,7 +100,7 @@ def require_human(source: Source) -> None:
 def _census(source: Source) -> species.Census:
     census = species.Census()
     census.add(map(itemgetter(1, 2), source.labels.markers or ()))
-    for chromosome, positions in source.left_out.items():
+    for chromosome, positions in source.left_out.positions.items():
         census.add(zip(repeat(chromosome), positions))
     return census
 
@@ -101,6 +115,19 @@ def plink_names(source: Source) -> dict[str, str]:
         names = bare
     usual = re.compile(r"[0-9]+|X|Y|XY|MT|PAR1|PAR2")
     return {each: name if usual.fullmatch(name) else each or "0" for each, name in names.items()}
+
+
+def whole_names(source: Source) -> dict[str, str]:
+    """One name for all spellings and parts of each of the source's chromosomes: the first that it has.
+
+    X goes before its pseudo-autosomal parts.
+    """
+    names, firsts = plink_names(source), dict[str, str]()
+    keys = {each: whole_chromosome(bare_name(name)) for each, name in names.items()}
+    for each in dict.fromkeys(map(itemgetter(1), source.labels.markers or ())):
+        if keys[each] not in firsts or names[each] == "X":
+            firsts[keys[each]] = names[each]
+    return {each: firsts[key] for each, key in keys.items()}
 
 
 def needed_pedigree(source: Source) -> str | None:

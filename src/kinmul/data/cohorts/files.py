@@ -64,19 +64,25 @@ def find(locations: Sequence[Location]) -> list[Path]:
 
 
 def open_panel(path: Path, reading: Reading) -> Panel:
-    hard_calls = reading.hard_calls
+    hard_calls, is_merged = reading.hard_calls, reading.absent == "merged"
     match _reader(path):
         case "bed":
             return bed.read(path)
         case "vcf":
             from kinmul.data.formats.vcf import reader  # only here, since it slows the start of every command
 
-            return reader.read(path, hard_calls)
+            return reader.read(path, hard_calls, is_merged)
         case "pgen" if records := pgen_records.decodable(path, hard_calls):
             return pgen.read(path, hard_calls, records)
         case "pgen":
             return isolated.read("pgen", path, hard_calls=hard_calls)
-    return isolated.read("vcz", path, hard_calls=hard_calls, allow_absent_chunks=reading.allow_absent_chunks)
+    return isolated.read(
+        "vcz",
+        path,
+        hard_calls=hard_calls,
+        allow_absent_chunks=reading.allow_absent_chunks,
+        is_merged=is_merged,
+    )
 
 
 def is_zarr(path: Path) -> bool:

@@ -5,14 +5,17 @@ samples. journal/absent-sites.md has the measurements behind the thresholds.
 """
 
 import math
+import re
 from collections.abc import Iterable, Iterator
 from dataclasses import replace
 from itertools import islice
+from pathlib import Path
 
 import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.arithmetic.kernel import Packed
+from kinmul.data import species
 from kinmul.data.chunks import row_bytes
 from kinmul.data.cohorts.alignment import FEW
 from kinmul.data.cohorts.opposite_alleles import copies
@@ -33,13 +36,19 @@ _CHANCE = 3  # deviations, by which a count of heterozygous calls may stray
 _LARGEST_GROUP = 100  # samples of one joint file. A larger one lacks too few sites to be recognised
 _NEIGHBOURS = 512  # samples with about as many gaps, among which a sample's group is looked for
 _TRIES = 12  # groups, after which a cohort in which none has shown anything is passed
-_MANY = 500  # samples. Among more, groups are looked for only in a variant caller's file
+_MERGE = re.compile(rb"^##bcftools_mergeCommand=(.*)", re.MULTILINE)
+_WRITES_ZEROS = re.compile(rb"\s(-0|--missing-to-ref|-g|--gvcf)")
 
 Counts = NDArray[np.int64]  # (markers or samples, 4): of calls with 0, 1 and 2 copies, and of missing calls
 
 
 def is_from_caller(source: Source) -> bool:
     return any(name.endswith(FROM_CALLERS) for name in source.files)
+
+
+def says_so(path: Path) -> bool:
+    """Whether a file's header records a merge that wrote ./. for the sites that a part did not list."""
+    return any(not _WRITES_ZEROS.search(options) for options in _MERGE.findall(species.header(path)))
 
 
 class SampleCounts:
@@ -149,8 +158,6 @@ def _has_merged_group(source: Source, rows: NDArray[np.int64]) -> bool:
 
     Its members have 0/0 calls beside each other's variants. Elsewhere all of them have ./. together.
     """
-    if source.samples > _MANY and not is_from_caller(source):
-        return False
     for members in islice(_groups(source, rows), _TRIES):
         if 1 < len(members) <= min(_LARGEST_GROUP, source.samples - 1):
             by_marker = _count(source, members)

@@ -4,7 +4,14 @@ from collections import Counter
 from dataclasses import replace
 
 from kinmul.data import history, species
-from kinmul.data.cohorts.absent_steps import FILLED_SITES, MEAN_ZEROS, declared_word
+from kinmul.data.cohorts.absent_steps import (
+    FILLED_SITES,
+    LOST_PAR,
+    MEAN_ZEROS,
+    NEVER_ALIGNED,
+    UNSHARED_CHROMOSOMES,
+    declared_word,
+)
 from kinmul.data.cohorts.batch_notes import WHY_DROPPED
 from kinmul.data.cohorts.batches import joined
 from kinmul.data.cohorts.reading import Reading
@@ -16,6 +23,7 @@ from kinmul.data.labels import (
     MOST_NOTES,
     NO_FAMILY,
     is_haploid,
+    with_chromosomes,
 )
 from kinmul.errors import Refused
 
@@ -26,6 +34,9 @@ def merged(a: Source, b: Source, reading: Reading) -> Source:
     """Returns A's samples and then B's, with A's marker labels and the record of both."""
     _refuse_unlike(a, b)
     whole = joined([a, b])
+    if a.labels.markers and b.labels.markers:
+        markers = with_chromosomes(a.labels.markers, b.labels.markers)
+        whole = replace(whole, labels=replace(whole.labels, markers=markers))
     if not reading.allow_duplicate_ids:
         _refuse_shared_ids(a, b)
     counts = {"samples_of_first": a.samples, "samples_of_second": b.samples}
@@ -41,11 +52,14 @@ def merged(a: Source, b: Source, reading: Reading) -> Source:
     report = Counter(a.report) + Counter(b.report)
     # Other dropped markers forbid filling in absent sites. A chromosome that has gone wholly is never filled.
     del report["dropped_on_other_chromosomes"], report["dropped_on_excluded_chromosomes"]
+    del report[UNSHARED_CHROMOSOMES], report[NEVER_ALIGNED]
     return replace(
         whole,
         name=f"the merge of {a.name} and {b.name}",
         files=(a.files + b.files)[:MOST_NOTES],
-        report={what: count for what, count in report.items() if what.startswith(("dropped", "samples"))},
+        report={
+            what: count for what, count in report.items() if what.startswith(("dropped", "samples", LOST_PAR))
+        },
         steps=(*whole.steps, *kept, *history.of_parts(a.steps, b.steps)),
     )
 

@@ -1,13 +1,13 @@
-"""Brings two cohorts to the same markers: fills in absent sites, aligns, and compares the counted alleles.
+"""Brings two cohorts to the same markers, and compares the alleles that they count.
 
-Products, appends, projections and `verify` all come through here.
+Products, lookups, appends, merges, projections and `verify` all come through here.
 """
 
-from dataclasses import replace
-
 from kinmul.data.cohorts import absent
-from kinmul.data.cohorts.absent_steps import MEAN_ZEROS, declared_word
-from kinmul.data.cohorts.alignment import match
+from kinmul.data.cohorts.absent_steps import declared_word
+from kinmul.data.cohorts.alignment import refuse_unalignable, same_markers
+from kinmul.data.cohorts.frequencies import filter_by_calls
+from kinmul.data.cohorts.matching import match_markers, taken
 from kinmul.data.cohorts.opposite_alleles import (
     clearly_agree,
     refuse_opposite_frequencies,
@@ -16,7 +16,7 @@ from kinmul.data.cohorts.opposite_alleles import (
 from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.source import Source
 from kinmul.data.formats.arrays import CENTRED
-from kinmul.data.labels import counts_first, normalised
+from kinmul.data.labels import counts_first
 from kinmul.errors import Refused
 
 
@@ -24,15 +24,34 @@ def pair(a: Source, b: Source, reading: Reading, *, a_is_fixed: bool = False) ->
     """Returns both with the same columns, or refuses. `a_is_fixed` says that A can get no further markers."""
     _refuse_unclear_coding(a, b)
     _refuse_unclear_coding(b, a)
-    found = None
-    if reading.align:
-        a, b, found = absent.settle_sites(a, b, reading, a_is_fixed=a_is_fixed)
+    if a.axes and a.axes == b.axes[::-1]:
+        raise Refused(
+            "bad-input",
+            f"one input has the axes {a.axes} and the other {b.axes}; make both samples by markers",
+        )
     in_doubt = _counted_allele_is_assumed(a, b)
-    a, b = match(a, b, align=reading.align, allow_marker_loss=reading.allow_marker_loss, found=found)
+    a, b = _aligned(a, b, reading, a_is_fixed) if reading.align else (a, same_markers(a, b))
     if in_doubt:
         some = (side.take_samples(rows_of_first_look(side.samples).tolist()) for side in (a, b))
         if not clearly_agree(*(side.count_codes() for side in some)):
             refuse_opposite_frequencies(a.name, b.name, a.count_codes(), b.count_codes())
+    return a, b
+
+
+def _aligned(a: Source, b: Source, reading: Reading, a_is_fixed: bool) -> tuple[Source, Source]:
+    refuse_unalignable(a, b)
+    if reading.absent == "missing":
+        a, b = (
+            side if side.stands_in or declared_word(side.steps) else absent.declare(side, "missing")
+            for side in (a, b)
+        )
+    found, filters_wait = match_markers(a, b, reading, a_is_fixed=a_is_fixed), b.filters_wait
+    a, b = taken(a, found.a, found.markers), taken(b, found.b, found.markers)
+    if a_is_fixed and filters_wait:  # two cohorts are filtered together, by the caller
+        [b] = filter_by_calls([b], reading)
+        if b.markers < a.markers:
+            kept = set(b.labels.markers or ())
+            a = a.take([at for at, marker in enumerate(found.markers) if marker in kept])
     return a, b
 
 
@@ -45,20 +64,6 @@ def _refuse_unclear_coding(side: Source, other: Source) -> None:
             "that way, pass --minus-one genotype. If its 0 and 1 are numbers of copies, pass --minus-one "
             "missing",
         )
-
-
-def extracting_alike(side: Source, other: Source, reading: Reading) -> Reading | None:
-    """How to read `side` again, if --extract has kept markers in the other that `side` calls otherwise.
-
-    Callers leave many variants unnamed. With --absent ref, a person would lose those and keep every 0/0.
-    """
-    is_filled = reading.align and declared_word(side.steps) in MEAN_ZEROS
-    if not (is_filled and side.report.get("dropped_not_extracted")):
-        return None
-    left_out = {(normalised(name), at) for name, positions in side.left_out.items() for at in positions}
-    own, theirs = ({marker.place for marker in each.labels.markers or ()} for each in (side, other))
-    places = frozenset((theirs - own) & left_out)
-    return replace(reading, extract_at=places) if places else None
 
 
 def _counted_allele_is_assumed(a: Source, b: Source) -> bool:

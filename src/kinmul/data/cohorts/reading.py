@@ -14,6 +14,7 @@ from functools import wraps
 from numbers import Integral, Real
 from typing import Literal, ParamSpec, TypedDict, TypeVar, get_args
 
+from kinmul.data.cohorts.absent_steps import MEAN_ZEROS
 from kinmul.data.formats.arrays import MinusOne
 from kinmul.errors import Refused
 
@@ -114,14 +115,16 @@ class Reading:
     autosomes: bool = _option(False, "Leave out X, Y and MT.")
     # Like `autosomes`, but it accepts an input that names no chromosomes. Kinship and grm set it.
     autosomes_if_known: bool = False
-    # `read_inputs` sets the next three. X, Y and MT stay until --mind has counted them, as in plink2.
+    # `read_inputs` sets the next four. X, Y and MT stay until --mind has counted them, as in plink2.
     autosomes_later: bool = False
     # `chr_set` comes from a result's record, so a file's own declaration goes first. `verify` sets it.
     chr_set_is_recorded: bool = False
     # --mind or --geno will follow, so missing calls may go without a refusal.
     filtered_later: bool = False
-    # Chromosomes and positions that --extract keeps too, since the other cohort has a listed name there.
-    extract_at: frozenset[tuple[str, int | str]] = frozenset()
+    # The cohort is one of two, and the other may have a chromosome that --chr or --not-chr lists.
+    one_of_two: bool = False
+    # The one cohort will be matched with loadings. `project` sets it.
+    onto_loadings: bool = False
     # The genotypes will only be counted, so .bed files need not be turned into rows. Quality control sets it.
     only_counted: bool = False
     # The rows will be read once, by an upload that calls `Source.last_check`. `for_upload` sets it.
@@ -176,6 +179,10 @@ class Reading:
     @property
     def drops_missing_calls(self) -> bool:
         return self.filtered_later or self.mind is not None or self.geno is not None
+
+    def makes_filters_wait(self, word: str | None) -> bool:
+        """Whether a cohort with this word is filtered only once its absent sites are known."""
+        return self.align and word in MEAN_ZEROS
 
     def by_calls(self, *options: str) -> "Reading":
         """The same, but of the filters that need the calls only these."""

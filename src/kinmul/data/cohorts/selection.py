@@ -2,7 +2,7 @@
 
 from array import array
 from collections import Counter, defaultdict
-from collections.abc import Generator, Iterator, Mapping, Sequence
+from collections.abc import Generator, Iterator, Sequence
 from contextlib import closing
 from operator import itemgetter
 from pathlib import Path
@@ -12,16 +12,26 @@ import numpy as np
 
 from kinmul.data import species
 from kinmul.data.cohorts import duplicates
-from kinmul.data.cohorts.absent_steps import MEAN_ZEROS
+from kinmul.data.cohorts.absent_steps import LOST_PAR, MEAN_ZEROS
 from kinmul.data.cohorts.chromosomes import Choice
 from kinmul.data.cohorts.file_counts import FileCounts
 from kinmul.data.cohorts.files import can_be_reread, is_zarr, open_panel
 from kinmul.data.cohorts.gvcf_blocks import Survey
 from kinmul.data.cohorts.name_lists import find_samples, listed_in, marker_names, refuse_table
 from kinmul.data.cohorts.reading import LISTS, Reading
+from kinmul.data.cohorts.source import LeftOut
 from kinmul.data.cohorts.view import Numbers
 from kinmul.data.formats import bed_bands
-from kinmul.data.labels import HOW_TO_MERGE, Marker, SourceLabels, Step, bare_name, is_autosome
+from kinmul.data.labels import (
+    HOW_TO_MERGE,
+    PSEUDO_AUTOSOMAL,
+    Marker,
+    SourceLabels,
+    Step,
+    bare_name,
+    is_autosome,
+    normalised,
+)
 from kinmul.data.panel import NO_MARKERS, Flaw, Panel, Slab, bad_file, unusable
 from kinmul.data.rows.transposed import Transposed
 from kinmul.data.text import split
@@ -56,7 +66,7 @@ class Chosen(NamedTuple):
     calls: Transposed | bed_bands.Bands | FileView
     labels: SourceLabels
     steps: list[Step]  # that chose them
-    left_out: Mapping[str, Sequence[int]]  # the places of the other markers
+    left_out: LeftOut
     columns: list[int] | None  # if only these are to be kept, which was not known until all had been read
 
 
@@ -65,7 +75,7 @@ def read_panels(paths: Sequence[Path], name: str, reading: Reading) -> Chosen:
     declared = species.agreed(
         name, species.declared_by_all(paths), reading.chr_set, may_differ=reading.chr_set_is_recorded
     )
-    selection = Selection(reading, declared.autosomes if declared else None)
+    selection = Selection(reading, declared.autosomes if declared else None, reading.absent)
     first = open_panel(paths[0], reading)
     survey = Survey(len(first.samples), paths[0].name)
     with closing(first.slabs):
@@ -103,7 +113,7 @@ def read_panels(paths: Sequence[Path], name: str, reading: Reading) -> Chosen:
     if declared:
         steps += declared.steps(read.samples, markers)
     steps += selection.steps(read.samples, read.markers)
-    return Chosen(calls, labels, steps, selection.places_left_out, columns)
+    return Chosen(calls, labels, steps, selection.with_left_out(LeftOut()), columns)
 
 
 def _numbers(rows: Sequence[int]) -> Numbers:
@@ -116,18 +126,21 @@ def short_name(paths: Sequence[Path]) -> str:
 
 
 class Selection:
-    def __init__(self, reading: Reading, declared_autosomes: int | None) -> None:
+    def __init__(self, reading: Reading, declared_autosomes: int | None, word: str | None) -> None:
         self.markers: list[Marker] = []
         self.files: list[tuple[str, list[Marker]]] = []  # the same markers, by the file that gave them
         self.left_out: Counter[str] = Counter()
-        self.places_left_out: dict[str, array[int]] = defaultdict(lambda: array("q"))
+        self._positions: dict[str, array[int]] = defaultdict(lambda: array("q"))  # as in `LeftOut`
+        self._chromosomes: set[str] = set()  # likewise
+        self._unusable: list[Marker] = []  # likewise
+        self._lost_par: Counter[str] = Counter()  # those of `left_out` that --chr or --not-chr cut from X
         self.seen = 0  # markers, whether kept or not
         self._census = species.Census()  # of all those markers
         self.declared_autosomes = declared_autosomes
         self._others: dict[str, str] = {}  # why to leave chromosomes out, of those of the markers at hand
         self._extracted_elsewhere = 0  # markers that --extract lists, on chromosomes that are left out
         self._of_multi_allelic: set[duplicates.Variant] = set()  # noted only if the word is ref or merged
-        self._means_zeros = any(word in MEAN_ZEROS for word in reading.absent_words[:1])
+        self._means_zeros, self._lists_wait = word in MEAN_ZEROS, reading.makes_filters_wait(word)
         self._dropped_as_haploid = False  # a dosage on 23, 24 or 26
         self._reading, self._autosomes = reading, reading.autosomes or reading.autosomes_if_known
         self._lists = {option: listed_in(getattr(reading, option)) for option in LISTS}
@@ -186,16 +199,20 @@ class Selection:
         """Refuses chromosomes that the cohort lacks, or were chosen as in people, who these may not be."""
         as_human = self._autosomes or self._dropped_as_haploid
         for choice in self._choices.values():
-            choice.refuse_unknown(self._census.counts, name)
+            if not self._reading.one_of_two:
+                choice.refuse_unknown(self._census.counts, name)
             as_human |= choice.took_for_human
         if as_human and not self.declared_autosomes:
             self._census.require_human(name)
 
     def refuse_losses(self, name: str) -> None:
         kept, dropped = len(self.markers), unusable(self.left_out)
-        if (listed_out := self._lists["exclude"]) and not self.left_out["dropped_excluded"]:
+        listed_out, extract = (
+            (None, None) if self._lists_wait else map(self._lists.get, ("exclude", "extract"))
+        )
+        if listed_out and not self.left_out["dropped_excluded"]:
             refuse_table(listed_out, map(itemgetter(0), self.markers), "exclude")
-        if self._extract is not None and (extract := self._lists["extract"]):
+        if self._extract is not None and extract:
             # A list may be much longer than the file or much shorter, so compare with the shorter.
             found = (
                 kept + dropped + self.left_out["dropped_excluded"] + self.left_out["dropped_not_autosomal"]
@@ -226,25 +243,36 @@ class Selection:
         }
         if not repeated:
             return None
-        if not self._reading.drop_unusable:
+        wanted = [marker for marker in repeated.values() if not self._unlisted(marker, name)]
+        if wanted and not self._reading.drop_unusable:
             raise bad_file(
                 name,
-                f"{next(iter(repeated.values()))} is also on a multi-allelic line, whose carriers would be "
+                f"{wanted[0]} is also on a multi-allelic line, whose carriers would be "
                 "taken for 0/0; split your files with `bcftools norm -m-` before you merge them, or pass "
                 "--drop-unusable to leave such markers out",
             )
         self.left_out["dropped_on_two_lines"] = len(repeated)
         for marker in repeated.values():
-            self.places_left_out[marker.chromosome].append(marker.position)
+            self._positions[marker.chromosome].append(marker.position)
         return [column for column in range(len(self.markers)) if column not in repeated]
+
+    def with_left_out(self, earlier: LeftOut) -> LeftOut:
+        """Adds what has been left out here to what the source had lost before."""
+        for chromosome, positions in earlier.positions.items():
+            self._positions[chromosome].extend(positions)
+        chromosomes = earlier.chromosomes | self._chromosomes
+        return LeftOut(self._positions, chromosomes, (*earlier.unusable, *self._unusable))
 
     def steps(self, samples: int, markers: int) -> Iterator[Step]:
         """What each option left of a source of this size, in the order in which `_reason` applies them."""
-        asked = {option: listed.file for option, listed in self._lists.items() if listed}
+        applied = ("keep", "remove") if self._lists_wait else LISTS
+        asked = {option: listed.file for option in applied if (listed := self._lists[option])}
         asked |= {option: str(choice) for option, choice in self._choices.items()}
         asked |= {"autosomes": None} if self._reading.autosomes else {}
         for option, reasons in _STEPS.items():
             counts = {reason: self.left_out[reason] for reason in reasons if self.left_out[reason]}
+            if self._lost_par[reasons[0]]:
+                counts[LOST_PAR] = self._lost_par[reasons[0]]
             samples -= counts.get("samples_not_kept", 0) + counts.get("samples_removed", 0)
             markers -= sum(count for reason, count in counts.items() if reason.startswith("dropped"))
             if option in asked or counts:
@@ -261,6 +289,7 @@ class Selection:
         for row, flaw in flaws.items():
             if self._means_zeros and flaw == "multi_allelic":
                 self._of_multi_allelic |= duplicates.variants_of(markers[row])
+        self._unusable += [markers[row] for row in flaws if self._means_zeros]
         if self._autosomes or self._choices:
             chromosomes = set(map(itemgetter(1), markers))
             self._others = {each: reason for each in chromosomes if (reason := self._against(each))}
@@ -273,7 +302,12 @@ class Selection:
         self.markers += [markers[row] for row in rows]
         for marker, reason in zip(markers, reasons, strict=True):
             if reason not in (None, "not_autosomal"):
-                self.places_left_out[marker.chromosome].append(marker.position)
+                self._positions[marker.chromosome].append(marker.position)
+        for each, reason in self._others.items():
+            if not (reason == "not_autosomal" and self._reading.autosomes_later):
+                self._chromosomes.add(each)
+            if normalised(each, self.declared_autosomes) in PSEUDO_AUTOSOMAL:
+                self._lost_par[f"dropped_{reason}"] += sum(marker.chromosome == each for marker in markers)
         return rows
 
     def _against(self, chromosome: str) -> str | None:
@@ -299,10 +333,9 @@ class Selection:
         if against in ("on_other_chromosomes", "on_excluded_chromosomes"):
             self._extracted_elsewhere += marker.name in (self._extract or ())
             return against
-        if self._extract is not None and not self._is_extracted(marker, self._extract, path):
-            return "not_extracted"
-        if self._exclude and self._is_listed(marker.name, self._exclude, "exclude", path):
-            return "excluded"
+        unlisted = self._unlisted(marker, path)
+        if unlisted and (flaw or not self._lists_wait):
+            return unlisted
         if against and (flaw or not self._reading.autosomes_later):
             return against
         if flaw and not self._reading.drop_unusable:
@@ -311,9 +344,12 @@ class Selection:
             )
         return flaw
 
-    def _is_extracted(self, marker: Marker, names: set[str], path: Path | str) -> bool:
-        places = self._reading.extract_at
-        return self._is_listed(marker.name, names, "extract", path) or bool(places and marker.place in places)
+    def _unlisted(self, marker: Marker, path: Path | str) -> str | None:
+        if self._extract is not None and not self._is_listed(marker.name, self._extract, "extract", path):
+            return "not_extracted"
+        if self._exclude and self._is_listed(marker.name, self._exclude, "exclude", path):
+            return "excluded"
+        return None
 
     def _is_listed(self, name: str, names: set[str], option: str, path: Path | str) -> bool:
         if name in names:

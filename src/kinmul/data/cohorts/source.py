@@ -4,7 +4,7 @@ import threading
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from functools import cached_property
-from typing import Self, TypeVar, get_args
+from typing import NamedTuple, Self, TypeVar, get_args
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from kinmul.arithmetic.kernel import Packed
 from kinmul.data.chunks import CHUNK_BYTES, MAX_MARKERS, chunk_rows, cohort_digest, digest, row_bytes
 from kinmul.data.cohorts.reading import Missing
-from kinmul.data.labels import SourceLabels, Step
+from kinmul.data.labels import Marker, SourceLabels, Step
 from kinmul.data.packing import MISSING, count_by_marker, count_missing, unpack
 from kinmul.data.taking import MarkerTaker
 from kinmul.data.tallies import RowTallier, Weights
@@ -22,6 +22,14 @@ from kinmul.errors import Refused
 T = TypeVar("T")
 _BAND_ROWS, _BAND_CHUNKS = 200, 4
 _COUNTING = threading.RLock()
+
+
+class LeftOut(NamedTuple):
+    """What a cohort's files list, and its reading has not kept."""
+
+    positions: Mapping[str, Sequence[int]] = {}  # by chromosome, unless that went for being no autosome
+    chromosomes: frozenset[str] = frozenset()  # that went wholly
+    unusable: Sequence[Marker] = ()  # of a file of variant sites
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -42,8 +50,10 @@ class Source:
     made_from: str | None = None  # the stored cohort that those describe, and may not outlast
     stands_in: bool = False  # it has no people, only the counts that allele frequencies predict
     may_be_centred: bool = False  # it is an array of only 0 and 1, and nobody has said how that is coded
-    # By chromosome, the positions of markers that the files list and that were not kept.
-    left_out: Mapping[str, Sequence[int]] = field(default_factory=dict)
+    left_out: LeftOut = field(default_factory=LeftOut)
+    # It has only variant sites, so its lists of markers and its filters of calls wait until it is matched.
+    filters_wait: bool = False
+    is_reordered: bool = False  # pairing it with another cohort has changed the order of its markers
     # Each may refuse the cohort once all its rows have been read, as when its file has changed meanwhile.
     last_checks: tuple[Callable[[], None], ...] = ()
 

@@ -8,11 +8,12 @@ from typing import Any, cast
 
 from kinmul.data import species
 from kinmul.data.cohorts import absent, duplicates, files
+from kinmul.data.cohorts.absent_steps import declared_word
 from kinmul.data.cohorts.frequencies import filter_by_calls
 from kinmul.data.cohorts.name_lists import read_lists, refuse_unstored_sids
 from kinmul.data.cohorts.reading import Location, Reading
 from kinmul.data.cohorts.selection import FileView, Selection, read_panels, short_name
-from kinmul.data.cohorts.source import Source
+from kinmul.data.cohorts.source import LeftOut, Source
 from kinmul.data.cohorts.view import View
 from kinmul.data.formats import frames, npy
 from kinmul.data.formats.arrays import CENTRED, ArrayRows, Matrix, in_memory, may_be_centred
@@ -43,19 +44,26 @@ def read_source(genotypes: Genotypes, reading: Reading) -> Source:
     to its end here, into a scratch file. A Source was checked when it was opened, and is not checked again.
     """
     if isinstance(genotypes, Source):
-        declared = absent.declare(_select(genotypes, reading), *absent.words_for(reading, [True]))
-        return filter_by_calls([declared], reading)[0]
+        [word] = absent.words_for(reading, [True])
+        return _filtered(absent.declare(_select(genotypes, reading, word), word), reading)
     given = genotypes if isinstance(genotypes, list | tuple) else [genotypes]
     locations = [location for location in given if isinstance(location, str | os.PathLike)]
+    reading, paths = replace(reading, absent=absent.words_for(reading, [True])[0]), []
     if locations and len(locations) == len(given):
-        source = _read_files(files.find(locations), reading)
+        source = _read_files(paths := files.find(locations), reading)
     else:
         source = _select(_read_array(_as_array(genotypes), reading), reading)
     # Aligning leaves out the markers that are listed twice, and counts them.
     if source.labels.markers and not (reading.allow_duplicate_markers or reading.align):
         duplicates.refuse_repeated_markers(only_autosomes(source) if reading.autosomes_later else source)
     if not reading.only_counted:
-        source = absent.settle_calls(source, reading)
+        source = absent.settle_calls(source, reading, paths)
+    return _filtered(source, reading)
+
+
+def _filtered(source: Source, reading: Reading) -> Source:
+    if reading.makes_filters_wait(declared_word(source.steps)):
+        return replace(source, filters_wait=True)
     return filter_by_calls([source], reading)[0]
 
 
@@ -67,6 +75,9 @@ def only_autosomes(source: Source) -> Source:
         return source
     columns = [at for at, marker in enumerate(markers) if marker.chromosome not in others]
     counts = {"dropped_not_autosomal": len(markers) - len(columns)}
+    source = replace(
+        source, left_out=source.left_out._replace(chromosomes=source.left_out.chromosomes | others)
+    )
     return source.noting([Step("autosomes", None, source.samples, len(columns), counts)]).take(columns)
 
 
@@ -77,7 +88,7 @@ def _read_files(paths: list[Path], reading: Reading) -> Source:
     versions, contents = Versions(parts), Contents(parts)
     in_doubt = arrays and reading.minus_one is None and may_be_centred(name, map(npy.as_stored, paths))
     rows, labels, steps, left_out, columns = (
-        (npy.read(paths, name, centred=reading.minus_one == "genotype"), SourceLabels(), [], {}, None)
+        (npy.read(paths, name, centred=reading.minus_one == "genotype"), SourceLabels(), [], LeftOut(), None)
         if arrays
         else read_panels(paths, name, reading)
     )
@@ -141,7 +152,7 @@ def _after_reading(array: Source, name: str, reading: Reading) -> Source:
     return array.after(CENTRED, "genotype", {}) if reading.minus_one == "genotype" else array
 
 
-def _select(source: Source, reading: Reading) -> Source:
+def _select(source: Source, reading: Reading, word: str | None = None) -> Source:
     """Applies to any other source what `read_panels` applies to files, or refuses. No option is ignored."""
     samples, markers = source.labels.samples, source.labels.markers or []
     for option, asked, possible, needed in (
@@ -165,7 +176,7 @@ def _select(source: Source, reading: Reading) -> Source:
     if declared and not recorded:
         source = source.noting(declared.steps(source.samples, source.markers))
     labels = source.labels.with_history(source.steps)
-    selection = Selection(reading, recorded_autosomes(source.steps))
+    selection = Selection(reading, recorded_autosomes(source.steps), word or declared_word(source.steps))
     rows = selection.choose_samples(labels, source.name) if samples else None
     columns = selection.choose_markers(markers, {}, source.name)
     selection.refuse_unknown(source.name)
@@ -173,9 +184,7 @@ def _select(source: Source, reading: Reading) -> Source:
     if rows is not None and len(rows) < source.samples:
         source = source.take_samples(rows)
     if len(columns) < len(markers):
-        for chromosome, positions in source.left_out.items():
-            selection.places_left_out[chromosome].extend(positions)
-        source = replace(source.take(columns), left_out=selection.places_left_out)
+        source = replace(source.take(columns), left_out=selection.with_left_out(source.left_out))
     if markers:
         selection.refuse_losses(source.name)
     return source

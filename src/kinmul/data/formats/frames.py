@@ -99,6 +99,11 @@ def ids_along(array: "xarray.DataArray", rows: Hashable) -> SourceLabels:
     return SourceLabels(samples, list(map(label_text, families)) if families else None)
 
 
+def marker_names(vector: "xarray.DataArray") -> list[str] | None:
+    """The names of the markers for which a flat DataArray has values, if it has any."""
+    return _marker_names(vector, vector.dims[0])
+
+
 def _column_names(array: Matrix) -> SourceLabels:
     """Of a table of polars or Arrow. The names that those make up count as pandas' numbers do."""
     given = getattr(array, "column_names", None) or getattr(array, "columns", None)

@@ -12,7 +12,15 @@ import zarr
 from numpy.typing import NDArray
 
 from kinmul.arithmetic.kernel import Packed
-from kinmul.data.calls import NO_COPY, UNUSUAL, from_alleles, from_dosages, from_pairs, without_unknown_phases
+from kinmul.data.calls import (
+    NO_COPY,
+    UNUSUAL,
+    from_alleles,
+    from_dosages,
+    from_pairs,
+    with_whole_variants,
+    without_unknown_phases,
+)
 from kinmul.data.chunks import row_bytes
 from kinmul.data.labels import UNKNOWN_ALLELE, Marker
 from kinmul.data.packing import pack
@@ -29,7 +37,7 @@ _BLOSC_HEADER = struct.Struct("<12xI")  # it ends with the size of the compresse
 _NOT_STORED = 2**64 - 1  # in a shard's index
 
 
-def read(path: Path, hard_calls: bool, allow_absent_chunks: bool) -> Panel:
+def read(path: Path, hard_calls: bool, allow_absent_chunks: bool, is_merged: bool = False) -> Panel:
     group = zarr.open_group(path.absolute(), mode="r", use_consolidated=False)  # that copy may be stale
     dosages = () if hard_calls else _DOSAGES
     optional = (*dosages, "variant_id", _MASK)
@@ -40,7 +48,7 @@ def read(path: Path, hard_calls: bool, allow_absent_chunks: bool) -> Panel:
     _check(path, arrays, allow_absent_chunks)
     if "region_index" in group:
         _refuse_lost_contigs(path, arrays["variant_contig"], group["region_index"])
-    return Panel(_strings(arrays["sample_id"][:]), None, _slabs(path, arrays))
+    return Panel(_strings(arrays["sample_id"][:]), None, _slabs(path, arrays, is_merged))
 
 
 def _check(path: Path, arrays: dict[str, Any], allow_absent_chunks: bool) -> None:
@@ -123,7 +131,7 @@ def _first_contig_is_in_order(arrays: dict[str, Any]) -> bool:
     return bool(contigs.min() >= 0 and first[:count].all() and (positions[1:] >= positions[:-1]).all())
 
 
-def _slabs(path: Path, arrays: dict[str, Any]) -> Generator[Slab, None, None]:
+def _slabs(path: Path, arrays: dict[str, Any], is_merged: bool) -> Generator[Slab, None, None]:
     count, samples, _ = arrays["call_genotype"].shape
     step = max(1, min(arrays["call_genotype"].chunks[0], _SLAB_BYTES // row_bytes(samples)))
     contigs = _strings(arrays["contig_id"][:])
@@ -134,14 +142,14 @@ def _slabs(path: Path, arrays: dict[str, Any]) -> Generator[Slab, None, None]:
         for name, array in arrays.items():
             if name.startswith("call_"):
                 _refuse_cut_chunks(path / name, array, rows)
-        return _slab(path, arrays, rows, markers[rows])
+        return _slab(path, arrays, rows, markers[rows], is_merged)
 
     calls = (array for name, array in arrays.items() if name.startswith("call_"))
     held = sum(math.prod(array.chunks) * array.dtype.itemsize for array in calls) + step * row_bytes(samples)
     yield from in_order(read_slab, range(0, count, step), threads_for(held // _SHARE))
 
 
-def _slab(path: Path, arrays: dict[str, Any], rows: slice, markers: list[Marker]) -> Slab:
+def _slab(path: Path, arrays: dict[str, Any], rows: slice, markers: list[Marker], is_merged: bool) -> Slab:
     genotypes = arrays["call_genotype"]
     listed = np.array([0 if m.counted == UNKNOWN_ALLELE else 1 + m.counted.count(",") for m in markers])
     flaws: dict[int, Flaw] = {}
@@ -153,6 +161,8 @@ def _slab(path: Path, arrays: dict[str, Any], rows: slice, markers: list[Marker]
         # The mask also covers the copies that a sample does not have.
         if _MASK in arrays and (masked := _fetch(path / _MASK, arrays[_MASK], rows, columns)).any():
             alleles = alleles | -(masked.astype(bool, copy=False) & (alleles >= 0)).view(np.int8)
+        if is_merged:
+            alleles = with_whole_variants(alleles)
         calls[:, left // 4 : row_bytes(columns.stop)], largest, polyploid = _decode(alleles)
         if (wrong := largest > listed).any():
             raise bad_file(path, f"{markers[wrong.argmax()]} has a call of an allele that it does not list")

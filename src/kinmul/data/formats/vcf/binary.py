@@ -48,11 +48,11 @@ class _Field(NamedTuple):
 class Binary:
     """Its methods are those of `Text`."""
 
-    def __init__(self, path: Path, stream: io.BufferedIOBase, hard_calls: bool) -> None:
+    def __init__(self, path: Path, stream: io.BufferedIOBase, rules: Rules) -> None:
         self._version, size = _HEADER.unpack(stream.read(_HEADER.size).ljust(_HEADER.size, b"\xff"))
         if size > MOST_RECORD_BYTES or len(text := stream.read(size)) != size:
             raise bad_file(path, "is truncated or damaged within its header")
-        self._rules, self.header_bytes = Rules(path, hard_calls), _HEADER.size + size
+        self._rules, self.header_bytes = rules, _HEADER.size + size
         self.samples = sample_names(path, text.rstrip(b"\0\n").rpartition(b"\n")[2])
         contigs: dict[bytes, int] = {}
         keys = {b"PASS": 0}
@@ -105,6 +105,10 @@ class Binary:
                 calls_at[row] = calls.start
         kinds, paired = np.full(len(markers), UNUSUAL, np.uint8), np.flatnonzero(calls_at)
         slab.calls[paired], kinds[paired] = plain.decode_bcf(data, calls_at[paired].tolist(), samples)
+        for row in paired.tolist() if self._rules.is_merged else ():
+            alleles = np.frombuffer(data, np.uint8, 2 * samples, int(calls_at[row])) >> 1  # 0 is a dot
+            if ((alleles[::2] == 0) != (alleles[1::2] == 0)).any():
+                kinds[row] = UNUSUAL
         for row in plain.doubtful(markers, kinds):
             own = fields_of(row)
             try:

@@ -39,6 +39,20 @@ def doubtful(markers: Sequence[Marker], kinds: Kinds) -> list[int]:
     ]
 
 
+def with_whole_variants(text: memoryview) -> memoryview:
+    """Returns whole lines with 0/1 for each ./1 that begins an entry, and 1/0 for each 1/. likewise."""
+    letters = np.frombuffer(text, np.uint8)
+    ones = np.flatnonzero(letters[3:] == ord("1")) + 3
+    for step in -1, 1:  # from the allele 1 towards the dot
+        found = ones[letters.take(ones + 2 * step, mode="clip") == ord(".")]
+        found = found[np.isin(letters[found + step], list(b"/|"))]
+        dots = found[letters[found + min(0, 2 * step) - 1] == ord("\t")] + 2 * step
+        if len(dots):
+            letters = letters.copy()
+            letters[dots] = ord("0")
+    return letters.data
+
+
 def decode_lines(text: memoryview, samples: int, *, hard_calls: bool) -> Lines:
     """Decodes text that is empty or ends in a line break."""
     if bytes(text[-1:]) not in (b"", b"\n"):

@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 from kinmul.data.formats.vcf.binary import MAGIC, Binary
 from kinmul.data.formats.vcf.pieces import Piece, pieces_of
-from kinmul.data.formats.vcf.records import BadRecord
+from kinmul.data.formats.vcf.records import BadRecord, Rules
 from kinmul.data.formats.vcf.text import Text
 from kinmul.data.panel import Panel, Slab, bad_file
 from kinmul.data.text import naming_damage, open_bytes
@@ -31,11 +31,11 @@ class _Part(NamedTuple):
     tail: bytes
 
 
-def read(path: Path, hard_calls: bool) -> Panel:
+def read(path: Path, hard_calls: bool, is_merged: bool = False) -> Panel:
     with open_bytes(path) as stream:
         kind = Binary if stream.read(len(MAGIC)) == MAGIC else Text
     with open_bytes(path) as stream:
-        form = kind(path, stream, hard_calls)
+        form = kind(path, stream, Rules(path, hard_calls, is_merged))
     return Panel(form.samples, None, _Reader(path, form).slabs())
 
 

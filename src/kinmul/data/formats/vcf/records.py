@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from kinmul.data import species
-from kinmul.data.calls import NO_COPY, from_alleles, from_dosages, without_unknown_phases
+from kinmul.data.calls import NO_COPY, from_alleles, from_dosages, with_whole_variants, without_unknown_phases
 from kinmul.data.labels import UNKNOWN_ALLELE, Marker, is_autosome, is_beyond
 from kinmul.data.panel import Flaw, bad_file
 
@@ -42,8 +42,8 @@ def sample_names(path: Path, line: bytes) -> list[str]:
 class Rules:
     """Turns the fields of one file's records into calls."""
 
-    def __init__(self, path: Path, hard_calls: bool) -> None:
-        self._path, self.hard_calls = path, hard_calls
+    def __init__(self, path: Path, hard_calls: bool, is_merged: bool) -> None:
+        self._path, self.hard_calls, self.is_merged = path, hard_calls, is_merged
         self._diploid: dict[str, bool] = {}
 
     def used(self, keys: Collection[bytes]) -> list[bytes]:
@@ -70,7 +70,7 @@ class Rules:
                 return "fractional"
         if alleles.max() > (marker.counted != UNKNOWN_ALLELE) or alleles.min() < NO_COPY:
             raise ValueError("has a call of an allele that it does not list")
-        codes, polyploid = from_alleles(alleles[None])
+        codes, polyploid = from_alleles((with_whole_variants(alleles) if self.is_merged else alleles)[None])
         return "polyploid" if polyploid[0] else np.asarray(codes[0])
 
     def is_diploid(self, chromosome: str) -> bool:

@@ -27,9 +27,9 @@ _MOST_VALUES = 64  # in one sample's field
 
 
 class Text:
-    def __init__(self, path: Path, stream: io.BufferedIOBase, hard_calls: bool) -> None:
+    def __init__(self, path: Path, stream: io.BufferedIOBase, rules: Rules) -> None:
         """Reads the header, of which only the last line matters here."""
-        self._rules, self._header_lines, self.header_bytes = Rules(path, hard_calls), 0, 0
+        self._rules, self._header_lines, self.header_bytes = rules, 0, 0
         line, self._phase_first = b"#", False
         while (line.startswith(b"#") and not line.startswith(b"#CHROM")) or line.isspace():
             line = stream.readline(MOST_RECORD_BYTES)
@@ -63,6 +63,8 @@ class Text:
     def decode(self, data: bytearray, start: int, end: int) -> tuple[Slab, int]:
         """Returns the markers of these whole records, and the number of records."""
         text = memoryview(data)[start:end]
+        if self._rules.is_merged:
+            text = plain.with_whole_variants(text)
         lines = plain.decode_lines(text, len(self.samples), hard_calls=self._rules.hard_calls)
         markers = _usual_markers(lines.labels)
         doubtful = range(len(lines.kinds)) if markers is None else plain.doubtful(markers, lines.kinds)
