@@ -97,6 +97,17 @@ def require_human(source: Source) -> None:
         _census(source).require_human(source.name)
 
 
+def refuse_single_copies(source: Source) -> None:
+    """Refuses an array of a haploid species that has 0 and 1, since each 1 would be a heterozygous call."""
+    _, ones, twos, _ = source.count_codes().sum(axis=0)
+    if ones and not twos:
+        raise Refused(
+            "bad-input",
+            f"{source.name} is of a haploid species and has only 0 and 1, but a haploid call counts as "
+            "homozygous; write 2 for each 1",
+        )
+
+
 def _census(source: Source) -> species.Census:
     census = species.Census()
     census.add(map(itemgetter(1, 2), source.labels.markers or ()))
@@ -135,6 +146,9 @@ def needed_pedigree(source: Source) -> str | None:
     pedigree = source.labels.pedigree
     if not pedigree or np.isin(kinds_of(source), (X, Y)).any():
         return pedigree
+    numbers = {int(name) for name in plink_names(source).values() if name.isdecimal()}
+    if not recorded_autosomes(source.steps) and len(numbers) > 1 and max(numbers) != HUMAN_AUTOSOMES:
+        return pedigree  # a later --chr-set may make the last numbers X and Y
     return pedigree_of([pedigree.translate(str.maketrans("MFmf", "UUuu"))])
 
 

@@ -5,6 +5,7 @@ plink2 would count them in the merged cohort.
 """
 
 from collections.abc import Iterator, Sequence
+from dataclasses import replace
 from fractions import Fraction
 from functools import cached_property
 
@@ -16,7 +17,7 @@ from kinmul.data.cohorts.chromosomes import AUTOSOME, Kinds, X, Y, kinds_of
 from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.source import Source
 from kinmul.data.history import NONFOUNDERS, POOLED
-from kinmul.data.labels import FEMALES, FOUNDERS, MALES, Step
+from kinmul.data.labels import FEMALES, FOUNDERS, MALES, Marker, Step
 from kinmul.data.packing import MISSING
 from kinmul.data.tallies import MISSED, SKIPPED
 from kinmul.errors import Refused
@@ -29,7 +30,7 @@ _ROUNDING = 1e-9  # by which a P may fall short of a threshold that it equals
 def filter_by_calls(sources: Sequence[Source], reading: Reading, kinds: Kinds | None = None) -> list[Source]:
     """Applies the four options in plink2's order. `kinds` by default follow the chromosomes' names."""
     if kinds is None and (reading.mind is not None or reading.hwe is not None):
-        kinds = kinds_of(sources[0])
+        kinds = np.max([kinds_of(source) for source in sources], axis=0)  # one may name no chromosomes
     if reading.mind is not None:
         sources = [_drop_poorly_called(source, reading.mind, np.asarray(kinds == Y)) for source in sources]
     if reading.geno is None and reading.hwe is None and reading.maf is None:
@@ -40,6 +41,9 @@ def filter_by_calls(sources: Sequence[Source], reading: Reading, kinds: Kinds | 
     kept, steps = choose_markers(counts, reading, p_values)
     columns = np.flatnonzero(kept).tolist()
     steps = [*_how_counted(sources, reading), *steps]
+    if not (kept.all() or any(source.labels.markers for source in sources)):  # or the columns would shift
+        numbers = [Marker(str(column), "", 0, "", "") for column in range(len(kept))]
+        sources = [replace(source, labels=replace(source.labels, markers=numbers)) for source in sources]
     noted = (source.noting(step._replace(samples=source.samples) for step in steps) for source in sources)
     return [source.take(columns) for source in noted]
 
@@ -98,6 +102,8 @@ def _drop_poorly_called(source: Source, most_missing: float, on_y: Flags) -> Sou
     rows = np.flatnonzero(np.where(males, missed.sum(axis=0) <= of_males, missed[0] <= of_others)).tolist()
     counts = {"samples_often_missing": source.samples - len(rows)} if len(rows) < source.samples else {}
     source = source.noting([Step("mind", float(most_missing), len(rows), source.markers, counts)])
+    if counts and not source.labels.samples:  # or the rows by which results name them would shift
+        source = replace(source, labels=replace(source.labels, samples=list(map(str, range(source.samples)))))
     return source.take_samples(rows) if counts else source
 
 

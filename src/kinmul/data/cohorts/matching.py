@@ -20,7 +20,7 @@ from kinmul.data.cohorts.lines import Lines, lines_of
 from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.source import Source
 from kinmul.data.cohorts.view import Numbers
-from kinmul.data.labels import PSEUDO_AUTOSOMAL, UNKNOWN_ALLELE, UNNAMED, Marker, Step, with_chromosomes
+from kinmul.data.labels import PSEUDO_AUTOSOMAL, UNKNOWN_ALLELE, UNNAMED, Marker, Step
 from kinmul.data.packing import ZEROS
 
 _SELF_COMPLEMENTARY = ({"A", "T"}, {"C", "G"})
@@ -229,10 +229,7 @@ def _labelled(
     a, b = left.side, right.side
     ours, theirs = a.source.labels.markers or [], b.source.labels.markers or []
     if (of_a != ZEROS).all():
-        markers = [ours[at] for at in of_a.tolist()]
-        if not (a.is_fixed or markers[0].chromosome):
-            markers = with_chromosomes(markers, (theirs[at] for at in of_b.tolist()))
-        return markers, np.arange(len(of_a))
+        return [ours[at] for at in of_a.tolist()], np.arange(len(of_a))
     spelt = {a.region(each): each for each in dict.fromkeys(marker.chromosome for marker in ours)}
     one_is_split = bool(a.regions & PSEUDO_AUTOSOMAL) != bool(b.regions & PSEUDO_AUTOSOMAL)
     on = a.key if b.is_sparse and one_is_split else a.region

@@ -87,7 +87,9 @@ def _refuse_unlike(a: Source, b: Source) -> None:
     if bool(a.labels.samples) != bool(b.labels.samples):
         named, bare = (a, b) if a.labels.samples else (b, a)
         raise Refused(
-            "bad-input", f"{named.name} has sample IDs and {bare.name} has none; give both IDs, or neither"
+            "bad-input",
+            f"{named.name} has sample IDs and {bare.name} has none; give both IDs, or neither. If --mind "
+            "drops a sample without an ID, the others get their row numbers as IDs",
         )
     one, other = species.recorded(a.steps), species.recorded(b.steps)
     if (one and other and one != other) or is_haploid(a.steps) != is_haploid(b.steps):

@@ -3,9 +3,11 @@
 Products, lookups, appends, merges, projections and `verify` all come through here.
 """
 
+from kinmul.data import species
 from kinmul.data.cohorts import absent
 from kinmul.data.cohorts.absent_steps import declared_word
 from kinmul.data.cohorts.alignment import refuse_unalignable, same_markers
+from kinmul.data.cohorts.chromosomes import refuse_single_copies
 from kinmul.data.cohorts.frequencies import filter_by_calls
 from kinmul.data.cohorts.matching import match_markers, taken
 from kinmul.data.cohorts.opposite_alleles import (
@@ -16,7 +18,7 @@ from kinmul.data.cohorts.opposite_alleles import (
 from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.source import Source
 from kinmul.data.formats.arrays import CENTRED
-from kinmul.data.labels import counts_first
+from kinmul.data.labels import counts_first, is_haploid, with_chromosomes
 from kinmul.errors import Refused
 
 
@@ -46,17 +48,24 @@ def _aligned(a: Source, b: Source, reading: Reading, a_is_fixed: bool) -> tuple[
             for side in (a, b)
         )
     found, filters_wait = match_markers(a, b, reading, a_is_fixed=a_is_fixed), b.filters_wait
-    a, b = taken(a, found.a, found.markers), taken(b, found.b, found.markers)
+    markers, theirs = found.markers, b.labels.markers or []
+    if theirs[0].chromosome and not (a_is_fixed or markers[0].chromosome):
+        markers = with_chromosomes(markers, (theirs[at] for at in found.b.columns))
+        if declared := species.recorded(b.steps):
+            a = a.noting(declared.steps(a.samples, a.markers))
+    a, b = taken(a, found.a, markers), taken(b, found.b, markers)
     if a_is_fixed and filters_wait:  # two cohorts are filtered together, by the caller
         [b] = filter_by_calls([b], reading)
         if b.markers < a.markers:
             kept = set(b.labels.markers or ())
-            a = a.take([at for at, marker in enumerate(found.markers) if marker in kept])
+            a = a.take([at for at, marker in enumerate(markers) if marker in kept])
     return a, b
 
 
 def _refuse_unclear_coding(side: Source, other: Source) -> None:
     """Alone, an array of 0 and 1 is read as copies. But the other cohort may show that its user centres."""
+    if side.may_be_centred and is_haploid(other.steps):
+        refuse_single_copies(side)
     if side.may_be_centred and any(step.step.endswith(CENTRED) for step in other.steps):
         raise Refused(
             "bad-input",

@@ -4,6 +4,7 @@ from array import array
 from collections import Counter, defaultdict
 from collections.abc import Generator, Iterator, Sequence
 from contextlib import closing
+from dataclasses import replace
 from operator import itemgetter
 from pathlib import Path
 from typing import NamedTuple
@@ -31,6 +32,7 @@ from kinmul.data.labels import (
     bare_name,
     is_autosome,
     normalised,
+    pedigree_of,
 )
 from kinmul.data.panel import NO_MARKERS, Flaw, Panel, Slab, bad_file, unusable
 from kinmul.data.rows.transposed import Transposed
@@ -98,6 +100,8 @@ def read_panels(paths: Sequence[Path], name: str, reading: Reading) -> Chosen:
             else:
                 chosen = None if len(rows) == everybody else _numbers(rows)
                 calls = Transposed((slab.calls for slab in slabs), everybody, chosen)
+    if selection.pedigree and selection.pedigree != first.pedigree:
+        labels = replace(labels, pedigree=pedigree_of(map(selection.pedigree.__getitem__, rows)))
     selection.refuse_unknown(name)
     if paths[1:] and not reading.allow_duplicate_markers:
         duplicates.refuse_overlap(selection.files, selection.declared_autosomes)
@@ -134,6 +138,7 @@ class Selection:
         self._chromosomes: set[str] = set()  # likewise
         self._unusable: list[Marker] = []  # likewise
         self._lost_par: Counter[str] = Counter()  # those of `left_out` that --chr or --not-chr cut from X
+        self.pedigree: str | None = None  # of the first file that has sexes, which may be only X's
         self.seen = 0  # markers, whether kept or not
         self._census = species.Census()  # of all those markers
         self.declared_autosomes = declared_autosomes
@@ -178,6 +183,8 @@ class Selection:
         for number, path in enumerate(paths):
             panel = open_panel(path, self._reading) if number else first
             families = families or panel.families
+            if not self.pedigree and (panel.pedigree or "").strip("Uu"):
+                self.pedigree = panel.pedigree
             with closing(panel.unread if unread and panel.unread else panel.slabs) as slabs:
                 if panel.samples != first.samples or panel.families not in (None, families):
                     raise bad_file(
@@ -197,6 +204,12 @@ class Selection:
 
     def refuse_unknown(self, name: str) -> None:
         """Refuses chromosomes that the cohort lacks, or were chosen as in people, who these may not be."""
+        if self._autosomes and {"IX", "X"} <= self._census.counts.keys():
+            raise bad_file(
+                name,
+                "numbers its chromosomes in Roman numerals, so its tenth would be left out as X; pass "
+                "--all-chromosomes without --autosomes, and name those to leave out, as in --not-chr M",
+            )
         as_human = self._autosomes or self._dropped_as_haploid
         for choice in self._choices.values():
             if not self._reading.one_of_two:

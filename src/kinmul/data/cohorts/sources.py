@@ -9,6 +9,7 @@ from typing import Any, cast
 from kinmul.data import species
 from kinmul.data.cohorts import absent, duplicates, files
 from kinmul.data.cohorts.absent_steps import declared_word
+from kinmul.data.cohorts.chromosomes import refuse_single_copies
 from kinmul.data.cohorts.frequencies import filter_by_calls
 from kinmul.data.cohorts.name_lists import read_lists, refuse_unstored_sids
 from kinmul.data.cohorts.reading import Location, Reading
@@ -175,6 +176,8 @@ def _select(source: Source, reading: Reading, word: str | None = None) -> Source
     declared = species.agreed(source.name, recorded, reading.chr_set, may_differ=reading.chr_set_is_recorded)
     if declared and not recorded:
         source = source.noting(declared.steps(source.samples, source.markers))
+        if declared.haploid and not source.labels.names_counted_alleles:
+            refuse_single_copies(source)
     labels = source.labels.with_history(source.steps)
     selection = Selection(reading, recorded_autosomes(source.steps), word or declared_word(source.steps))
     rows = selection.choose_samples(labels, source.name) if samples else None
