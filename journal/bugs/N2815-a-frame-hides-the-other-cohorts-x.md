@@ -8,4 +8,4 @@ Status: fixed. Found by a testing model.
 
 **Fix.** The frame's markers take the other cohort's chromosomes and positions when the two are paired.
 
-**Test.** `tests/genotypes/test_matching.py`.
+**Test.** `tests/genotypes/test_matching.py` and `tests/genotypes/test_shifted_labels.py`.
