@@ -19,6 +19,28 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
+| N2821 | [A haploid array's 1 is read as a heterozygous call](N2821-a-haploid-one-is-read-as-heterozygous.md) | a testing model |
+| N2820 | [Chromosome ten in Roman numerals is left out as X](N2820-a-roman-ten-is-dropped-as-x.md) | a testing model |
+| N2819 | [A herd that is uploaded without `--chr-set` loses its sexes](N2819-an-undeclared-herd-loses-its-sexes.md) | a testing model |
+| N2818 | [Two filtered arrays are paired by shifted columns](N2818-filtered-arrays-are-paired-by-shifted-columns.md) | a testing model |
+| N2817 | [`--mind` renumbers samples that have no IDs](N2817-mind-renumbers-samples-without-ids.md) | a testing model |
+| N2816 | [The manual's road for an exome is refused](N2816-the-road-for-an-exome-is-refused.md) | a testing model |
+| N2815 | [A frame without chromosomes hides the other cohort's X](N2815-a-frame-hides-the-other-cohorts-x.md) | a testing model |
+| N2814 | [Ordinary frequencies are refused](N2814-ordinary-frequencies-are-refused.md) | a testing model |
+| N2813 | [A lone `--absent missing` overrides a stored word in `project`](N2813-a-lone-missing-overrides-a-stored-word.md) | a testing model |
+| N2812 | [A merge of two genomes cannot be aligned again](N2812-a-merge-of-genomes-cannot-be-aligned.md) | a testing model |
+| N2811 | [`--not-chr` differs from plink2's](N2811-not-chr-differs-from-plink2.md) | a testing model |
+| N2810 | [`--loco` keeps a chromosome that has two spellings](N2810-loco-keeps-a-chromosome-of-two-spellings.md) | a testing model |
+| N2809 | [A Series' row numbers pass for marker IDs](N2809-row-numbers-pass-for-marker-ids.md) | a testing model |
+| N2808 | [An array of frequencies meets the wrong markers](N2808-an-array-meets-the-wrong-markers.md) | a testing model |
+| N2807 | [A merged `.bed` of over 500 samples passes](N2807-a-merged-bed-of-over-500-passes.md) | a testing model |
+| N2806 | [`--absent merged` makes a carrier's half call 0/0](N2806-merged-makes-a-half-call-reference.md) | a testing model |
+| N2805 | [A marker without an ALT is kept only where a genome has a variant](N2805-an-unnamed-allele-keeps-only-variants.md) | a testing model |
+| N2804 | [`--exclude` drops only a genome's reference calls](N2804-exclude-drops-only-reference-calls.md) | a testing model |
+| N2803 | [`--extract` keeps a chromosome from being filled](N2803-extract-keeps-a-chromosome-from-being-filled.md) | a testing model |
+| N2802 | [Variants on PAR1 become reference calls](N2802-variants-on-par1-become-reference-calls.md) | a testing model |
+| N2801 | [A genome loses its X variants beside a file that writes 23](N2801-a-genome-loses-its-x-beside-23.md) | a testing model |
+| N2800 | [An array's indels become reference calls](N2800-an-arrays-indels-become-reference-calls.md) | a testing model |
 | N2909 | [A Patroni that was frozen just before renewing its lock makes it anew](N2909-patroni-makes-an-expired-lock-anew.md) | a testing model |
 | N2908 | [A key that an old ledger has lost can undo a later change that had no key](N2908-a-lost-key-undoes-a-change-without-a-key.md) | a testing model |
 | N2907 | [`accept-loss` of replicated ledgers can leave a revoked token valid](N2907-an-accepted-loss-of-replicas-keeps-access.md) | a testing model |
