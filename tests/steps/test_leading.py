@@ -10,18 +10,18 @@ from msgspec.structs import replace
 
 from kinmul.data import chunks
 from kinmul.data.packing import pack
-from kinmul.errors import Corrupt, Unavailable
+from kinmul.errors import Corrupt, KinmulError, Unavailable
 from kinmul.planning.memory import MemoryBudget
-from kinmul.protocol.steps import Ask, Crew, Fetch, Lead, MakeSketch, Slice
+from kinmul.protocol.steps import Ask, Crew, Fetch, Lead, MakeSketch, Prepare, ShareName, Slice
 from kinmul.protocol.tasks import Address
 from kinmul.worker.drills import Drill
-from kinmul.worker.inputs.cache import Recent
+from kinmul.worker.inputs.cache import DiskCache, Recent
+from kinmul.worker.inputs.paged import PagedMemory
 from kinmul.worker.inputs.rows import Input
 from kinmul.worker.resources.turns import Demand, Gate, Threads
-from kinmul.worker.steps import asking, checking, leading, spreading
+from kinmul.worker.steps import asking, checking, leading, shares, spreading
 from kinmul.worker.steps.holding import Holder
 from kinmul.worker.steps.links import Links, Reply
-from kinmul.worker.steps.shares import ShareMemory
 from tests.net import pool as ends
 from tests.steps.local import Pca, populations, run
 from tests.steps.test_asking import facts, plan, pool
@@ -57,7 +57,7 @@ class Chunks:
 
 class Pool:
     def __init__(self, folder):
-        self.memory, self.threads = ShareMemory(1 << 30, folder), Threads(2, 0)
+        self.memory, self.threads = PagedMemory(1 << 30, DiskCache(folder, 0)), Threads(2, 0)
         self.drills, self.granted, self.frozen = {}, Counter(), set()
         self.freeze_at = {}  # the step from which a worker no longer answers
         self.holders = {
@@ -170,3 +170,52 @@ async def test_a_call_must_be_signed_itself_and_its_answer_must_be_whole():
     links.hang_up()
     await links._session.close()
     await server.close()
+
+
+def slot(point):
+    """Its two shares, as a leader has them made."""
+    planes = "dosage", "missing"
+    return tuple(
+        ShareName(COHORT, (0, len(CALLS)), 2, point, over, planes) for over in ("markers", "samples")
+    )
+
+
+@pytest.fixture
+def cramped(workers, tmp_path):
+    """Prepares a job's slot on one worker, whose disk has the room that a leader requires and no more."""
+    memory, holders = PagedMemory(0, DiskCache(tmp_path, sum(map(shares.raw_bytes, slot(0))))), {}
+
+    async def prepare(job, rank, point):
+        if job not in holders:
+            holders[job] = Holder(workers.equipment("w0"), memory, workers, holders.values())
+        await holders[job].grant(Prepare(job, rank, slot(point)))
+
+    return prepare
+
+
+async def test_the_most_urgent_job_gets_the_room_for_its_shares(cramped):
+    await cramped("later", 2, 0)
+    await cramped("urgent", 1, 0)
+    for job, rank, point in ("later", 2, 0), ("urgent", 1, 1):
+        with pytest.raises(Unavailable, match="cache_bytes"):
+            await cramped(job, rank, point)
+    await cramped("more urgent", 0, 1)
+
+
+async def test_a_spare_takes_no_room_from_a_block_and_gives_up_its_own(workers, tmp_path):
+    sizes, spare = [], Prepare("urgent", 1, slot(2))
+    counting = SimpleNamespace(allocate=lambda size: sizes.append(size) or workers.memory.allocate(size))
+    await Holder(workers.equipment("w0"), counting, workers).grant(spare)
+    memory, holders = PagedMemory(0, DiskCache(tmp_path, sum(sizes))), []
+    holders += [Holder(workers.equipment("w0"), memory, workers, holders) for _ in range(2)]
+    await holders[0].grant(spare)
+    await holders[1].grant(Prepare("later", 2, slot(0)))
+    with pytest.raises(Unavailable, match="no room"):
+        await holders[0].grant(spare)
+
+
+async def test_a_job_whose_block_fits_no_worker_fails_with_the_cause(workers, tmp_path):
+    workers.memory = PagedMemory(100_000, DiskCache(tmp_path, 100_000))
+    with pytest.raises(KinmulError, match="has room for 100,000; raise") as raised:
+        await workers.lead()
+    assert not isinstance(raised.value, Unavailable), "the job would wait for ever"

@@ -177,12 +177,12 @@ async def test_a_recorded_accusation_is_dropped_and_a_released_worker_can_be_cau
             assert rig.ledger.members.quarantine.call_count == count
 
 
-async def test_a_leader_starts_again_only_with_a_much_larger_crew(monkeypatch, tmp_path):
+async def test_a_leader_starts_again_only_with_a_much_larger_crew(monkeypatch):
     leader = MagicMock(return_value=MagicMock(answer=asyncio.Event().wait, report=Led))
     for name, stand_in in {"Leader": leader, "Links": MagicMock(), "tls": MagicMock()}.items():
         monkeypatch.setattr(service, name, stand_in)
-    equipment = MagicMock(budget=SimpleNamespace(total=1 << 30))
-    jobs = service.StepJobs(MagicMock(), equipment, tmp_path, lambda: Address("w0", "", 0))
+    equipment = MagicMock(budget=SimpleNamespace(total=1 << 30, replies=0), cache=SimpleNamespace(limit=0))
+    jobs = service.StepJobs(MagicMock(), equipment, lambda: Address("w0", "", 0))
     for size in (2, 3, 12, 2, 12):
         crew = Crew(tuple(Address(f"w{n}", "", 0) for n in range(size)))
         asked = Lead("j", 1, plan(facts(), pool(2)), 0, crew, (), 0.001)

@@ -11,8 +11,6 @@ from kinmul.arithmetic.thin.step import CODINGS, LARGEST
 from kinmul.check import library as check_library
 from kinmul.check.thin import Sketch, SketchPart, fresh_seed
 from kinmul.data.packing import pack
-from kinmul.errors import Unavailable
-from kinmul.worker.steps.shares import ShareMemory
 from tests.steps.local import Product, plainly
 
 PLANES = tuple(CODINGS)
@@ -138,15 +136,3 @@ def test_dense_algebra_is_right_and_has_the_same_bits_as_in_numpy(path, size, mo
     found = dense_results(*size)
     monkeypatch.setenv("KINMUL_KERNEL", library.PORTABLE)
     assert found == dense_results(*size)
-
-
-def test_a_share_beyond_the_memory_for_shares_lies_in_a_file_without_a_name(tmp_path):
-    memory = ShareMemory(1000, tmp_path)
-    first, second = memory.allocate(800), memory.allocate(800)
-    assert isinstance(first.base, np.ndarray) and not isinstance(second.base, np.ndarray)
-    second[:] += 1
-    assert second.sum() == 800 and not first.any() and not list(tmp_path.iterdir())
-    del first
-    assert isinstance(memory.allocate(800).base, np.ndarray)
-    with pytest.raises(Unavailable, match="no room for a share"):
-        ShareMemory(0, tmp_path / "absent").allocate(1)

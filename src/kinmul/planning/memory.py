@@ -19,8 +19,8 @@ OVERSIZE = 4  # times that. Nobody knows a sparse answer's size beforehand, so a
 class MemoryBudget:
     """A ceiling for each use of a worker's memory.
 
-    The ceilings add up to 108%, since `to_decode` and `one_tile_task` count the same replies. Tasks are
-    planned for their worst case, so a busy worker uses about 60%.
+    The ceilings add up to 122%, but `to_decode` and `one_tile_task` count the same replies, and tasks are
+    planned for their worst case. So a busy worker uses about 60%.
     """
 
     total: int
@@ -59,8 +59,18 @@ class MemoryBudget:
 
     @property
     def band_totals(self) -> int:
-        """What one job keeps of each sample, such as its counts of genotypes."""
-        return self.total * 2 // 100
+        """What the running jobs keep of each sample, such as its counts of genotypes."""
+        return self.total * 4 // 100
+
+    @property
+    def of_markers(self) -> int:
+        """What the running jobs keep of each marker, such as its counts. The rest lies on the disk."""
+        return self.total * 8 // 100
+
+    @property
+    def to_keep(self) -> int:
+        """Counts and rows, from their fetch until what a job keeps of each marker is made of them."""
+        return self.total * 4 // 100
 
     @property
     def to_check(self) -> int:

@@ -92,6 +92,7 @@ class WorkerSession:
     pool_version: int = 0  # of the list of addresses that it has
     look_at: float = math.inf  # when `Pool.tick` next looks at it
     holdings: tuple[Holding, ...] = ()
+    lacks_room: bool = False  # for more tiles
     releases: list[Release] = field(default_factory=list)  # to go with its next assignment
 
     def speaks(self, protocol: int) -> bool:
@@ -384,6 +385,7 @@ class Pool:
         session.answering, session.failures, session.leaving = True, 0, report.draining
         session.loads, session.usage, session.connected = report.loads, report.usage, True
         session.holdings, session.pool_version = report.holdings, report.pool_version
+        session.lacks_room = report.lacks_room
         for job in report.needs_plan:
             if job in session.tenants:
                 session.planned.discard(session.tenants[job])

@@ -216,6 +216,7 @@ class Report(Message, frozen=True):
     holdings: tuple[Holding, ...] = ()
     silent: tuple[tuple[str, float], ...] = ()  # workers that did not answer its probes, and when
     pool_version: int = 0  # of its copy of this coordinator's list of workers
+    lacks_room: bool = False  # for tiles, so those that it holds are not to rest
 
 
 class Confirm(Message, frozen=True):

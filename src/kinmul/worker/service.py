@@ -49,6 +49,7 @@ from kinmul.store.signed import SignedStore
 from kinmul.worker import peers, watching
 from kinmul.worker.drills import Drill
 from kinmul.worker.inputs.cache import DiskCache, Recent
+from kinmul.worker.inputs.paged import PagedMemory
 from kinmul.worker.inputs.rows import TRANSFERS, Inputs
 from kinmul.worker.requests import confirming, selecting
 from kinmul.worker.requests.deriving import Derivations
@@ -135,7 +136,7 @@ class Worker:
         self._confirmations = confirming.Confirmations(self._equipment, self._config.worker.working_bytes)
         self._derivations = Derivations(self._equipment)
         self._pilots = Pilots(self._equipment)
-        self._steps = StepJobs(self._config, self._equipment, site.directory, lambda: self.member)
+        self._steps = StepJobs(self._config, self._equipment, lambda: self.member)
         self._copier = Copier(self._equipment.tiles, self._equipment.store, self._runs_short_job_besides)
         self._watch = watching.Watch(site.name, self._equipment.peers.probe, site.cores)
         actor = f"{site.name}/{secrets.token_hex(6)}"
@@ -269,6 +270,7 @@ class Worker:
             stalled=self._pulse.stalled,
             usage=self._equipment.meter.usage,
             silent=self._watch.silent,
+            lacks_room=self._equipment.tiles.lacks_room,
         )
 
     async def _look_for_news(self) -> None:
@@ -407,6 +409,10 @@ def _equip(config: Config, site: Site) -> Equipment:
         inputs=Inputs(
             site.name, disk, budget.recent_inputs, others, store, inbound, budget.lent_to_inputs, threads
         ),
+        cache=disk,
+        of_markers=PagedMemory(budget.of_markers, disk),
+        to_keep=Room(budget.to_keep),
+        totals=Recent(budget.band_totals),
         held=Held(budget.replies),
         tiles=TileFiles(directory / "tiles", config.worker.tile_bytes, disk.shrink),
         sketches=Recent(budget.sketches),

@@ -81,10 +81,11 @@ class Watch:
 
 
 def is_news(told: Report, now: Report) -> bool:
-    """Whether a coordinator that was last told the one would place jobs better if it knew the other."""
+    """Whether a coordinator that was last told the one would act otherwise if it knew the other."""
     less, more = sorted(sum(load.remaining_s for load in each.loads) for each in (told, now))
     return (
         not set(now.silent) <= set(told.silent)
+        or (now.lacks_room and not told.lacks_room)
         or now.stalled > told.stalled + MORE_STALLED
         or more > 2 * less + BUSY_S
         or bool(told.loads and not now.loads)

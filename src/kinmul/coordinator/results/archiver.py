@@ -347,9 +347,11 @@ class Archiver:
         self._lost = [entry for entry in self._lost if entry.tile.table_id in self._backlog.tables]
         for session, holding in held:
             release = Release(holding.job, up_to=holding.newest)
+            is_cramped = session.lacks_room and session.answering
+            must_give_up_tiles = is_cramped or session.leaving or session.member.draining
             if holding.job not in needed and release not in session.releases:
                 session.releases.append(release)
-            elif holding.job in needed and (session.leaving or session.member.draining):
+            elif holding.job in needed and must_give_up_tiles:
                 self._hurried.add(holding.job)
 
 

@@ -52,6 +52,13 @@ class Recent(Generic[K, V]):
             while self._size > limit:
                 self._evict_oldest()
 
+    def lend(self, size: int) -> bool:
+        """Lowers the limit by so many bytes, unless it has fewer left. A negative size gives them back."""
+        with self._lock:
+            if fits := size <= self._limit:
+                self.resize(self._limit - size)
+            return fits
+
     def expire(self, age_s: float) -> None:
         """Evicts what has not been used for so long."""
         with self._lock:
@@ -147,6 +154,9 @@ class DiskCache:
 
     def shrink(self, size: int) -> bool:
         return self._files.shrink(size)
+
+    def lend(self, size: int) -> bool:
+        return self._files.lend(size)
 
     def holds(self, name: str) -> bool:
         """Whether the file is here already. Unlike `has`, this makes no system call."""

@@ -22,6 +22,7 @@ from kinmul.protocol.tiles import Holding, Release
 
 UNCHECKED_SHARE = 2 / 3
 ROOM_S = 5.0  # how long a tile waits for the archive to make room, which saves computing it again
+SHORT_S = 5.0  # for which a worker says that it lacks room, after a tile has found none
 WRITERS = 8  # syncs that are under way together share one commit of the filesystem's journal
 _DRAFT = "draft"
 
@@ -75,6 +76,7 @@ class TileFiles:
         self._writes: set[_Write] = set()  # under way
         self._newest: dict[str, int] = {}
         self._earliest: dict[str, int] = {}  # epoch
+        self._short_until = 0.0
         self._numbers = itertools.count(1)
         self._threads = ThreadPoolExecutor(WRITERS, "tiles")
         self._readers = ThreadPoolExecutor(2, "readers")  # so that a reader does not wait behind syncs
@@ -84,6 +86,11 @@ class TileFiles:
                 path.unlink()
             else:
                 self._add(job, digest, path.stat().st_size, frozenset([UNKNOWN]))
+
+    @property
+    def lacks_room(self) -> bool:
+        """Whether its tiles should go to the archive now. Only the worker knows its own limit and disk."""
+        return self.size > self._limit / 2 or time.monotonic() < self._short_until
 
     async def put(
         self,
@@ -266,6 +273,7 @@ class TileFiles:
         """One checked segment may exceed the limit, or two workers could each wait for the other's check."""
         deadline, limit = time.monotonic() + ROOM_S, self._limit * (1 if checked else UNCHECKED_SHARE)
         while self.size and self.size + size > limit and not (checked and self._holds_only_unchecked()):
+            self._short_until = time.monotonic() + SHORT_S
             if time.monotonic() > deadline:
                 raise Unavailable(
                     f"{self.size:,} bytes of tiles wait for the archive on this worker, and "
@@ -292,6 +300,8 @@ class TileFiles:
             except OSError as error:
                 # After a failed sync, nobody knows which of the bytes before `start` are on the disk.
                 full = error.errno in (errno.ENOSPC, errno.EDQUOT)
+                if full:
+                    self._short_until = time.monotonic() + SHORT_S
                 if not (full and self._evict(2 * len(data))) or (start and name):
                     draft.unlink(missing_ok=True)
                     raise

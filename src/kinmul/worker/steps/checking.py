@@ -15,12 +15,12 @@ from kinmul.arithmetic.thin.step import Sums, Thin
 from kinmul.check.thin import Sketch
 from kinmul.errors import KinmulError, Unavailable
 from kinmul.protocol.steps import MakeSketch, ShareName
+from kinmul.worker.inputs.paged import PagedMemory
 from kinmul.worker.resources.turns import Effort
 from kinmul.worker.steps import shares, sketching
 from kinmul.worker.steps.asking import SILENCE_S, SLOWEST_GENOTYPES_S
 from kinmul.worker.steps.links import Reply
 from kinmul.worker.steps.racing import all_of, helped_or_own
-from kinmul.worker.steps.shares import ShareMemory
 from kinmul.worker.tasks.context import Equipment
 
 # Others sketch a block only if the sketch is far smaller than its genotypes, and fits one message.
@@ -37,7 +37,7 @@ class WrongSketch(Exception):
 
 
 class Checker:
-    def __init__(self, equipment: Equipment, memory: ShareMemory, effort: Effort, whole: MakeSketch) -> None:
+    def __init__(self, equipment: Equipment, memory: PagedMemory, effort: Effort, whole: MakeSketch) -> None:
         """`whole` would ask for the sketch of all the band."""
         self._equipment, self._memory, self._effort, self._whole = equipment, memory, effort, whole
         self._band = range(*whole.rows)

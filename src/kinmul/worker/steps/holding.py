@@ -5,10 +5,11 @@ each product is computed once and kept for the others.
 """
 
 import asyncio
+import gc
 import time
-from collections.abc import Callable, Coroutine, Hashable
+from collections.abc import Callable, Collection, Coroutine, Hashable
 from functools import partial
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 from msgspec.structs import replace
@@ -30,11 +31,11 @@ from kinmul.protocol.steps import (
     Wish,
 )
 from kinmul.worker.inputs.cache import Recent
+from kinmul.worker.inputs.paged import NoRoom, PagedMemory
 from kinmul.worker.resources.turns import Effort
 from kinmul.worker.steps import reading, shares, sketching
 from kinmul.worker.steps.links import Links, Reply, checksum_of
 from kinmul.worker.steps.matrix import making as matrix
-from kinmul.worker.steps.shares import ShareMemory
 from kinmul.worker.steps.spreading import Pieces
 from kinmul.worker.tasks.context import Equipment
 
@@ -43,12 +44,30 @@ T = TypeVar("T")
 KEPT_BYTES = 48 << 20  # of a job's latest replies
 FAR_BEHIND = 100  # steps, which is about as many replies as are kept
 ACTIVE_S = 2.0  # since its last request, for a leader to count as ahead of another
+FREEING_S = 0.1  # for the work on a dropped share to end
+
+
+class _Standing(NamedTuple):
+    """Of a share or a matrix's part. If not all fit, the lowest keep their room.
+
+    Every worker orders the jobs alike, so no two of them can each hold the room that the other needs.
+    """
+
+    is_spare: bool
+    rank: float
+    job: str
+    slot: int  # in the order in which this worker was first asked for each
 
 
 class Holder:
     """This worker's part in one job."""
 
-    def __init__(self, equipment: Equipment, memory: ShareMemory, links: Links) -> None:
+    def __init__(
+        self, equipment: Equipment, memory: PagedMemory, links: Links, rivals: Collection["Holder"] = ()
+    ) -> None:
+        """`rivals` are all the holders that use this memory, at any time."""
+        self._rivals, self._slots = rivals, dict[Hashable, int]()
+        self._standings: dict[ShareName | bytes, _Standing] = {}
         self.used_at, self.users, self.pieces = time.monotonic(), 0, Pieces(links)
         self._equipment, self._memory, self._links = equipment, memory, links
         self._shares: dict[ShareName, asyncio.Task[list[Share]]] = {}
@@ -63,7 +82,10 @@ class Holder:
     def drop(self) -> None:
         for task in self._tasks:
             task.cancel()
-        self._shares, self._parts, self._has_ended = {}, {}, True
+        self._shares, self._parts, self._standings, self._has_ended = {}, {}, {}, True
+
+    def limit_replies(self, size: int) -> None:
+        self._replies.resize(min(size, KEPT_BYTES))
 
     async def grant(self, wish: Wish) -> Reply:
         self.users += 1
@@ -76,7 +98,7 @@ class Holder:
                     return await self._multiply(wish)
                 case Prepare():
                     market = reading.Market(wish.job, self._equipment, self._links, wish.neighbours)
-                    for making in [self._prepare(name, wish.rank, market) for name in wish.shares]:
+                    for making in [self._prepare(name, wish, market) for name in wish.shares]:
                         await _outcome(making)
                     return Reply.of(b"")
                 case Slice():
@@ -100,7 +122,8 @@ class Holder:
                     twins = {each.name: partial(self._links.call, each) for each in wish.twins}
                     summers: dict[str, matrix.Summer] = {**twins, self._equipment.name: self.grant}
                     maker = matrix.Maker(self._equipment, wish, summers, self._pace)
-                    self._parts[name] = self._start(maker.make(self._memory.allocate))
+                    make = partial(maker.make, self._memory.allocate)
+                    self._parts[name] = self._start(self._in_room(name, wish, make))
                 return (await _outcome(self._parts[name]))[1]
             case SumPairs():
                 key = checksum_of(replace(wish, rank=0))
@@ -115,23 +138,54 @@ class Holder:
                 return await self._once(key, partial(matrix.multiply, self._equipment, part, wish))
 
     def _prepare(
-        self, name: ShareName, rank: float, market: reading.Market | None = None
+        self, name: ShareName, wish: Ask | Prepare, market: reading.Market | None = None
     ) -> asyncio.Task[list[Share]]:
         """Begins to make a share, unless it is here."""
         if name.point < name.blocks:  # a raw block serves every plane
             name = replace(name, planes=("dosage", "missing")[: 1 + bool(name.cohort.missing)])
         if _is_lacking(self._shares.get(name)):
             market = market if name.is_traded else None
-            self._shares[name] = self._start(
-                shares.make(self._equipment, self._memory, name, Effort(rank), market)
-            )
+            make = partial(shares.make, self._equipment, self._memory, name, Effort(wish.rank), market)
+            self._shares[name] = self._start(self._in_room(name, wish, make))
         return self._shares[name]
+
+    async def _in_room(
+        self,
+        name: ShareName | bytes,
+        wish: Ask | Prepare | Keep,
+        make: Callable[[], Coroutine[None, None, T]],
+    ) -> T:
+        """Makes a share or a part. While there is no room, it drops the last of those behind it."""
+        is_spare = isinstance(name, ShareName) and name.point >= name.blocks
+        slot = (name.band, name.point, name.part) if isinstance(name, ShareName) else name
+        own = _Standing(is_spare, wish.rank, wish.job, self._slots.setdefault(slot, len(self._slots)))
+        while True:
+            self._standings[name] = own
+            try:
+                return await make()
+            except NoRoom as error:
+                cause = str(error)  # the error itself would keep the arrays that were made so far
+            self._standings.pop(name, None)
+            held = [(place, rival, key) for rival in self._rivals for key, place in rival._standings.items()]
+            last = max(held, key=lambda each: each[0], default=None)
+            makes_way = last is not None and last[0] > own and not is_spare
+            if last and makes_way:
+                last[1]._give_up(last[2])
+            await asyncio.sleep(FREEING_S)
+            gc.collect()  # the traceback of cancelled work may be all that still refers to a share
+            if not makes_way:
+                raise Unavailable(cause)
+
+    def _give_up(self, name: ShareName | bytes) -> None:
+        """A leader that asks for it later has it made again."""
+        del self._standings[name]
+        (self._shares.pop(name) if isinstance(name, ShareName) else self._parts.pop(name)).cancel()
 
     async def _multiply(self, ask: Ask) -> Reply:
         await self._wait_while_passed(key := (ask.share, ask.pieces), ask)
         if self._knows(key):
             return self._replies.get(key) or await _outcome(self._computing[key])
-        making, thin = self._prepare(ask.share, ask.rank), ask.thin or await self.pieces.whole(ask)
+        making, thin = self._prepare(ask.share, ask), ask.thin or await self.pieces.whole(ask)
         return await self._once(key, partial(self._compute, ask, making, thin))
 
     async def _once(self, key: Hashable, compute: Callable[[], Coroutine[None, None, Reply]]) -> Reply:
@@ -194,5 +248,5 @@ async def _outcome(task: asyncio.Task[T]) -> T:
     if not task.done():
         await asyncio.wait([task])
     if task.cancelled():
-        raise Unavailable("the job has ended")
+        raise Unavailable("the job has ended, or a more urgent one has taken its room on this worker")
     return task.result()

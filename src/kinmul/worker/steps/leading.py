@@ -27,13 +27,15 @@ from kinmul.analyses.steps.interface import (
 from kinmul.arithmetic.thin import wire
 from kinmul.arithmetic.thin.dense import Vectors
 from kinmul.arithmetic.thin.step import Over, Step, Sums, Thin
+from kinmul.arithmetic.thin.symmetric import TILE, tile_count
 from kinmul.check.thin import fresh_seed
 from kinmul.data.chunks import digest
-from kinmul.errors import Unavailable
+from kinmul.errors import KinmulError, Unavailable
 from kinmul.planning.steps import bands
 from kinmul.protocol.steps import Ask, Lead, Led, MakeSketch
 from kinmul.protocol.tasks import Address
 from kinmul.protocol.tiles import VerifiedTile
+from kinmul.worker.inputs.paged import PagedMemory
 from kinmul.worker.resources.turns import Effort
 from kinmul.worker.steps import reading
 from kinmul.worker.steps.asking import Workers
@@ -43,7 +45,7 @@ from kinmul.worker.steps.holding import Holder
 from kinmul.worker.steps.links import Links, Reply
 from kinmul.worker.steps.matrix.asking import Keepers
 from kinmul.worker.steps.racing import all_of
-from kinmul.worker.steps.shares import ShareMemory, on_cores
+from kinmul.worker.steps.shares import on_cores
 from kinmul.worker.steps.spreading import FAN_OUT, Tree, pieces_of
 from kinmul.worker.tasks.context import Equipment
 
@@ -67,7 +69,7 @@ class Leader:
         own: Address,
         equipment: Equipment,
         holder: Holder,
-        memory: ShareMemory,
+        memory: PagedMemory,
         links: Links,
     ) -> None:
         assert isinstance(asked.plan.reducer, Analysis)
@@ -110,6 +112,7 @@ class Leader:
 
     async def answer(self) -> Answer:
         """Raises `NoAnswer` if the analysis has none."""
+        self._require_room()
         tasks = [task for band in self._bands for task in band.start(self._checker(band.rows))]
         try:
             while True:
@@ -135,6 +138,22 @@ class Leader:
             await self._equipment.tiles.put(self._job, segment.digest, data, (epoch, tile), together=True)
             segments.append(segment)
         return tuple(segments)
+
+    def _require_room(self) -> None:
+        """Raises unless a worker like this one has room for one block and one part of the matrix.
+
+        That is enough for the job to end, since spares and less urgent jobs make way.
+        """
+        needed = self._bands[0].block_bytes
+        if parts := len(self._workers.crew.twins):
+            tiles = tile_count(self._analysis.matrix_size(self._plan.a.samples))
+            needed += 4 * TILE**2 * -(-tiles // parts)
+        if needed > self._memory.sure_bytes:
+            raise KinmulError(
+                f"each worker of this analysis must keep {needed:,} bytes, and {self._equipment.name} has "
+                f"room for {self._memory.sure_bytes:,}; raise worker.cache_bytes to that, add workers, or "
+                "prune the markers"
+            )
 
     def _checker(self, band: range) -> Checker:
         tasks = tuple((over, plane) for over, planes in self._planes.items() for plane in planes)

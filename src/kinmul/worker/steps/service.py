@@ -5,7 +5,6 @@ import logging
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from pathlib import Path
 
 import msgspec
 from msgspec.structs import replace
@@ -20,11 +19,11 @@ from kinmul.protocol.members import Member
 from kinmul.protocol.steps import ORPHAN_S, Crew, Dismiss, Lead, Led, Wish
 from kinmul.protocol.tasks import Address
 from kinmul.protocol.tiles import VerifiedTile
+from kinmul.worker.inputs.paged import PagedMemory
 from kinmul.worker.resources.room import Room
-from kinmul.worker.steps.holding import Holder
+from kinmul.worker.steps.holding import KEPT_BYTES, Holder
 from kinmul.worker.steps.leading import Leader
 from kinmul.worker.steps.links import Links, Reply
-from kinmul.worker.steps.shares import ShareMemory
 from kinmul.worker.tasks.context import Equipment
 
 log = logging.getLogger(__name__)
@@ -43,12 +42,10 @@ class _Leading:
 
 
 class StepJobs:
-    def __init__(
-        self, config: Config, equipment: Equipment, directory: Path, own: Callable[[], Member]
-    ) -> None:
+    def __init__(self, config: Config, equipment: Equipment, own: Callable[[], Member]) -> None:
         self._equipment, self._own = equipment, own
         self._links = Links(equipment.name, config.secrets.pool_key, tls.pool_context(config), self._grant)
-        self._memory = ShareMemory(int(SHARES_SHARE * equipment.budget.total), directory)
+        self._memory = PagedMemory(int(SHARES_SHARE * equipment.budget.total), equipment.cache)
         self._room = Room(int(LEADING_SHARE * equipment.budget.total))
         self._holders: dict[str, Holder] = {}
         self._leading: dict[str, _Leading] = {}
@@ -77,13 +74,19 @@ class StepJobs:
 
     def _holder(self, job: str) -> Holder:
         if job not in self._holders:
-            self._holders[job] = Holder(self._equipment, self._memory, self._links)
+            self._holders[job] = Holder(self._equipment, self._memory, self._links, self._holders.values())
+            self._divide_replies()
         return self._holders[job]
+
+    def _divide_replies(self) -> None:
+        for holder in self._holders.values():
+            holder.limit_replies(max(KEPT_BYTES, self._equipment.budget.replies) // len(self._holders))
 
     def _drop(self, job: str) -> None:
         self._stop_leading(job)
         if holder := self._holders.pop(job, None):
             holder.drop()
+            self._divide_replies()
 
     def _stop_leading(self, job: str) -> None:
         if leading := self._leading.pop(job, None):

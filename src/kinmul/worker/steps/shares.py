@@ -1,27 +1,20 @@
 """Making a share from the cohort's chunks, and multiplying it on all of this worker's cores."""
 
 import asyncio
-import mmap
-import os
 import random
-import tempfile
-import threading
-import weakref
 from collections.abc import Callable, Sequence
 from functools import partial
-from pathlib import Path
 from typing import TypeVar
 
 import numpy as np
-from numpy.typing import NDArray
 
 from kinmul.arithmetic.kernel import Stop
 from kinmul.arithmetic.thin import code
-from kinmul.arithmetic.thin.share import PANEL, Packed, Shape, Share
+from kinmul.arithmetic.thin.share import PANEL, Packed, Shape, Share, bytes_of_raw_share
 from kinmul.arithmetic.thin.step import Plane, Sums, Thin
 from kinmul.data.chunks import row_bytes
-from kinmul.errors import Unavailable
 from kinmul.protocol.steps import ShareName
+from kinmul.worker.inputs.paged import PagedMemory
 from kinmul.worker.resources.turns import Effort
 from kinmul.worker.steps import reading
 from kinmul.worker.steps.racing import all_of
@@ -30,32 +23,7 @@ from kinmul.worker.tasks.context import Equipment
 T = TypeVar("T")
 
 BATCH_BYTES, BATCHES_AT_ONCE = 20 << 20, 4  # of packed rows. Some are placed while the others come
-LINE = 64  # of the cache. The kernel is slower on a share that does not begin at one
 THREAD_ENTRIES = 1 << 22  # the fewest that are worth a thread of their own
-
-
-class ShareMemory:
-    """Shares lie in memory up to a limit, and beyond it in files without a name, which the system pages."""
-
-    def __init__(self, limit: int, directory: Path) -> None:
-        self._left, self._directory, self._lock = limit, directory, threading.RLock()
-
-    def allocate(self, size: int) -> NDArray[np.uint8]:
-        if self._take(size):
-            weakref.finalize(array := np.zeros(size + LINE, np.uint8), self._take, -size)
-            return array[-array.ctypes.data % LINE :][:size]
-        try:
-            with tempfile.TemporaryFile(dir=self._directory) as file:
-                os.posix_fallocate(file.fileno(), 0, size)  # or a full disk would kill the process later
-                return np.frombuffer(mmap.mmap(file.fileno(), size), np.uint8)
-        except OSError as error:
-            raise Unavailable(f"a worker has no room for a share of {size:,} bytes: {error}") from None
-
-    def _take(self, size: int) -> bool:
-        with self._lock:
-            if fits := size <= self._left:
-                self._left -= size
-            return fits
 
 
 def shape_of(name: ShareName) -> Shape:
@@ -64,6 +32,12 @@ def shape_of(name: ShareName) -> Shape:
 
 def outputs_of(name: ShareName) -> range:
     return shape_of(name).part(*name.part)
+
+
+def raw_bytes(name: ShareName) -> int:
+    """Returns the bytes that a raw block's share takes."""
+    missing_share = name.cohort.missing / name.cohort.samples / name.cohort.markers
+    return bytes_of_raw_share(len(outputs_of(name)), shape_of(name).terms, missing_share)
 
 
 def rows_of(name: ShareName) -> list[range]:
@@ -79,7 +53,7 @@ def _places_of(name: ShareName) -> list[range]:
 
 async def make(
     equipment: Equipment,
-    memory: ShareMemory,
+    memory: PagedMemory,
     name: ShareName,
     effort: Effort,
     market: reading.Market | None = None,
@@ -88,10 +62,10 @@ async def make(
     cohort, shape, weights = name.cohort, shape_of(name), code.weights(name.blocks, name.point)
     threads = min(equipment.budget.threads, 1 + len(outputs_of(name)) * shape.terms // THREAD_ENTRIES)
     missing_share, width = cohort.missing / cohort.samples / cohort.markers, row_bytes(cohort.markers)
-    parts = [
-        Share(shape, weights, outputs, name.planes, missing_share, memory.allocate)
-        for outputs in shape.parts(threads, outputs_of(name))
-    ]
+    empty = partial(
+        Share, shape, weights, planes=name.planes, missing_share=missing_share, allocate=memory.allocate
+    )
+    parts = await asyncio.to_thread(lambda: list(map(empty, shape.parts(threads, outputs_of(name)))))
     spans = rows_of(name) if name.over == "markers" else [range(*name.band)]
     if market:  # in an order of its own, or all would be at one neighbour at once
         spans = [range(*each.rows) for each in random.sample(market.neighbours, len(market.neighbours))]

@@ -24,7 +24,8 @@ from kinmul.protocol.replies import WHOLE, Piece, Tag
 from kinmul.protocol.tasks import DECODED, Address, Fault
 from kinmul.store.signed import SignedStore
 from kinmul.worker.drills import Drill
-from kinmul.worker.inputs.cache import Recent
+from kinmul.worker.inputs.cache import DiskCache, Recent
+from kinmul.worker.inputs.paged import PagedMemory
 from kinmul.worker.inputs.rows import Input, Inputs
 from kinmul.worker.peers import Peers
 from kinmul.worker.resources import ceiling
@@ -63,6 +64,16 @@ class LimbKey(NamedTuple):
     limb: int | str
 
 
+class BandKey(NamedTuple):
+    """For numbers that a job keeps of each sample of a band."""
+
+    job: str
+    epoch: int
+    name: str
+    cohort: str  # its digest
+    rows: range
+
+
 @dataclass(frozen=True)
 class Equipment:
     name: str
@@ -71,6 +82,10 @@ class Equipment:
     store: SignedStore
     peers: Peers
     inputs: Inputs
+    cache: DiskCache
+    of_markers: PagedMemory  # for whatever a job keeps of each marker
+    to_keep: Room
+    totals: Recent[BandKey, NDArray[np.int64]]
     held: Held
     tiles: TileFiles
     sketches: Recent[SketchKey | LimbKey, Sketch | NDArray[Any]]
@@ -104,8 +119,8 @@ class JobContext:
         self.arrivals: dict[Tag, tuple[asyncio.Task[Piece | Fault], int]] = {}
         self.received: set[int] = set()  # tiles whose own replies have come to be checked
         self.centring: Centring | None = None  # for a reducer that centres
-        self.totals: Recent[tuple[str, range], NDArray[np.int64]] = Recent(equipment.budget.band_totals)
-        self.totalling: dict[tuple[str, range], asyncio.Lock] = defaultdict(asyncio.Lock)
+        self.totals = equipment.totals
+        self.totalling: dict[Hashable, asyncio.Lock] = defaultdict(asyncio.Lock)
         self.counting = asyncio.Lock()  # so that lost counts of the markers are made again only once
         self.marker_counts = b""  # once they are tested
         self.packed_lists, self.marker_lists = lists, NO_LISTS  # which are unpacked and tested with those
@@ -159,9 +174,14 @@ class JobContext:
                     cache.put(of_panel, found, found.nbytes)
         return found
 
-    def band_key(self, name: str, side: int, span: range) -> tuple[str, range]:
+    def band_key(self, name: str, side: int, span: range) -> BandKey:
         """Returns the key under which `totals` keeps what `of_band` has worked out."""
-        return f"{name} {(self.plan.a, self.plan.b)[side].digest}", span
+        return BandKey(self.job, self.epoch, name, (self.plan.a, self.plan.b)[side].digest, span)
+
+    def forget_totals(self) -> None:
+        for key in self.totalling:
+            if isinstance(key, BandKey):
+                self.totals.discard(key)
 
     def product_turn(self, effort: Effort, needed_bytes: int) -> AbstractAsyncContextManager[None]:
         own = self.equipment

@@ -4,6 +4,7 @@ The classes follow from a few rows of the larger cohort, so the plan need not li
 the screen's bound holds for any classes that do not depend on the draw.
 """
 
+import asyncio
 from functools import partial
 
 import numpy as np
@@ -23,15 +24,16 @@ from kinmul.worker.tasks.context import Equipment, JobContext
 async def fetch(context: JobContext, effort: Effort) -> Classes:
     async def work_out() -> Classes:
         source = max(await context.sides(), key=lambda side: side.cohort.samples)
-        markers = source.cohort.markers
-        rows = await read(
-            context.equipment, source, spread_rows(range(source.cohort.samples), markers), effort
-        )
-        parts = [
-            await context.equipment.tile_threads.run(effort, partial(_classes, rows, span))
-            for span in spans_of(markers)
-        ]
-        return np.concatenate(parts)
+        equipment, markers = context.equipment, source.cohort.markers
+        chosen = spread_rows(range(source.cohort.samples), markers)
+        with equipment.to_keep.claim(effort.rank) as claim:
+            await claim.take(sum(map(len, chosen)) * row_bytes(markers))
+            rows = await read(equipment, source, chosen, effort)
+            parts = [
+                await equipment.tile_threads.run(effort, partial(_classes, rows, span))
+                for span in spans_of(markers)
+            ]
+        return await asyncio.to_thread(equipment.of_markers.keep, np.concatenate(parts))
 
     async with context.classifying:
         if context.classes is None:

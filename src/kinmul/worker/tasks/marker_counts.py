@@ -8,6 +8,7 @@ Between two cohorts, each has its own counts, and the terms are made from their 
 The counts and the plan are one coordinator's work, so each worker tests them before it uses them.
 """
 
+import asyncio
 import math
 from collections.abc import Sequence
 from functools import partial
@@ -33,13 +34,19 @@ async def fetch(context: JobContext, effort: Effort) -> bytes:
     """As `pack_counts` lays them out. Only a relationship matrix has any."""
     if not (digest := context.plan.marker_counts):
         return b""
+    equipment, digests = context.equipment, list(filter(None, [digest, context.plan.counts_of_b or None]))
     async with context.counting:
-        if not context.marker_counts:
-            digests = filter(None, [digest, context.plan.counts_of_b or None])
-            sides = [await _read(context, side, each, effort) for side, each in enumerate(digests)]
-            context.marker_counts = await context.equipment.tile_threads.run(
-                effort, partial(_tested, context, sides)
+        if context.marker_counts:
+            return context.marker_counts
+        if context.packed_lists:  # at once, since the wait for room may be long
+            context.packed_lists = await asyncio.to_thread(
+                equipment.of_markers.keep_bytes, context.packed_lists
             )
+        with equipment.to_keep.claim(effort.rank) as claim:
+            await claim.take(16 * context.plan.markers * len(digests))
+            sides = [await _read(context, side, each, effort) for side, each in enumerate(digests)]
+            context.marker_counts = await equipment.tile_threads.run(effort, partial(_tested, context, sides))
+        context.packed_lists = b""
     return context.marker_counts
 
 
@@ -61,7 +68,11 @@ def _tested(context: JobContext, sides: Sequence[bytes]) -> bytes:
     """Raises unless these are the counts that the workers made, and the terms are rounded finely enough."""
     plan, rounding, reducer = context.plan, context.plan.rounding, context.plan.reducer
     assert isinstance(reducer, GrmReducer)
-    context.marker_lists = marker_lists.unpack(context.packed_lists, reducer.described, plan.markers)
+    memory = context.equipment.of_markers
+    lists = marker_lists.unpack(context.packed_lists, reducer.described, plan.markers)
+    context.marker_lists = marker_lists.Lists(
+        *(None if each is None else memory.keep(each) for each in lists)
+    )
     tables, checksums = [np.frombuffer(each, "<i4").reshape(-1, 4) for each in sides], []
     sound = len(sides) == 1 + bool(reducer.between)
     for cohort, counts in zip((plan.a, plan.b), tables, strict=False):
@@ -77,7 +88,7 @@ def _tested(context: JobContext, sides: Sequence[bytes]) -> bytes:
         sound &= bool(counted == (rounding.markers or plan.markers)) and not rounding.divisors
     if not sound:
         raise _misplanned(plan)
-    return counts.tobytes() if sides[1:] else sides[0]
+    return memory.keep_bytes(counts.tobytes() if sides[1:] else sides[0])
 
 
 def _misplanned(plan: Plan) -> KinmulError:

@@ -46,8 +46,8 @@ async def compute(
     sides = await context.sides()
     needs = [sides[side].chunks_of(_spans_read(context, task, side)) for side in (0, 1)]
     with equipment.meter.during("inputs"):
-        await asyncio.gather(*(equipment.inputs.prefetch(sides[s], needs[s], effort) for s in (0, 1)))
-    await marker_counts.fetch(context, effort)  # before the turn, like the rows
+        rows = (equipment.inputs.prefetch(sides[s], needs[s], effort) for s in (0, 1))
+        await asyncio.gather(*rows, marker_counts.fetch(context, effort))  # both before the turn
     if plan.sampling:
         await sampled.drawn(context, effort)
     size = product_bytes(plan, on_grid=gathering.is_tile(plan, task.point))

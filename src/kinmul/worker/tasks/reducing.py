@@ -124,8 +124,9 @@ async def _totals(context: JobContext, side: int, span: range, effort: Effort) -
     threads = context.equipment.tile_threads
     counts = np.frombuffer(await marker_counts.fetch(context, effort), "<i4").reshape(-1, 4)
     async with context.counting:
-        make = partial(Centring.of, counts)
-        centring = context.centring = context.centring or await threads.run(effort, make)
+        keep = context.equipment.of_markers.keep_arrays_of
+        centring = context.centring or await threads.run(effort, lambda: keep(Centring.of(counts)))
+        context.centring = centring
 
     async def add_up() -> NDArray[np.int64]:
         totals: list[NDArray[np.int64]] = []

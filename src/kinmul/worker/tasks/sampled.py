@@ -24,7 +24,9 @@ async def drawn(context: JobContext, effort: Effort) -> Drawn:
     def work_out() -> Drawn:
         assert plan.sampling
         chosen = draw(plan.sampling, classes, [plan.a.digest, plan.b.digest])
-        return Drawn(plan.sampling, classes, chosen, plan.marker_spans)
+        return context.equipment.of_markers.keep_arrays_of(
+            Drawn(plan.sampling, classes, chosen, plan.marker_spans)
+        )
 
     async with context.classifying:
         context.drawn = context.drawn or await context.equipment.tile_threads.run(effort, work_out)

@@ -71,8 +71,9 @@ async def _draw(context: JobContext, effort: Effort) -> sampled.Draw:
             )
             table, cohorts = ((sampling.lam, sampling.mu), sampling.lines), (plan.a.digest, plan.b.digest)
             make = partial(sampled.Draw, goal, *table, classes, sampling.seeds, cohorts)
+            keep = context.equipment.of_markers.keep_arrays_of
             try:
-                context.checks_draw = await context.equipment.tile_threads.run(effort, make)
+                context.checks_draw = await context.equipment.tile_threads.run(effort, lambda: keep(make()))
             except ValueError as error:
                 raise KinmulError(
                     f"the job's sampled screen could lose a pair, since {error}; submit it again, and tell "
