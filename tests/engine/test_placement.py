@@ -2,8 +2,10 @@
 
 from collections import Counter
 
-from kinmul.engine.placement import RayNode, placements
+from kinmul.config import Node
+from kinmul.engine.placement import Placement, RayNode, placements
 from kinmul.ops.configure import fresh, with_settings
+from kinmul.ops.nodes import programs
 
 
 def names(workers: int, **cpus: int) -> list[str]:
@@ -27,3 +29,11 @@ def test_a_fixed_number_is_shared_in_proportion_to_the_cpus():
 
 def test_a_node_that_joins_moves_only_the_workers_that_it_takes():
     assert len(set(names(12, a=4, b=4)) - set(names(12, a=4, b=4, c=4))) == 4
+
+
+def test_a_worker_on_a_ray_node_with_a_host_name_gives_its_peers_an_address(tmp_path):
+    config = fresh([Node(name="c", role="coordinator", host="192.0.2.1", port=7000)])
+    config = with_settings(config, [f"external.ray_directory={tmp_path}"])
+    node = RayNode("0123456789", "localhost", "ray3", {"CPU": 2})
+    _, site = programs._on_foreign_node(Placement("ray3-0", "start", node, {}, config, 2), config)
+    assert (site.host, site.machine) == ("127.0.0.1", "localhost")

@@ -78,3 +78,44 @@ def test_a_node_that_had_one_worker_keeps_its_name(tmp_path, monkeypatch):
     assert len(names()) == 12
     (tmp_path / "w" / "tiles").mkdir(parents=True)
     assert names() == ["w"]
+
+
+V1_LINES = "4:memory:/slurm/job_7/step_0\n2:cpu,cpuacct:/slurm/job_7/step_0\n0::/\n"
+NO_V1_LIMIT = {"cpu/cpu.cfs_quota_us": -1, "memory/memory.limit_in_bytes": 9223372036854771712}
+
+
+@pytest.mark.parametrize(
+    ("lines", "files"),
+    [
+        ("0::/\n", {"cpu.max": "50000 100000", "memory.max": GIB}),
+        (
+            "0::/system.slice/kinmul.service\n",
+            {
+                "system.slice/kinmul.service/cpu.max": "50000 100000",
+                "system.slice/kinmul.service/memory.max": "max",
+                "system.slice/cpu.max": "max 100000",
+                "system.slice/memory.max": GIB,
+            },
+        ),
+        (V1_LINES, {"cpu/cpu.cfs_quota_us": 50_000, "memory/memory.limit_in_bytes": GIB}),
+        (
+            V1_LINES,
+            NO_V1_LIMIT
+            | {
+                "cpu/slurm/job_7/cpu.cfs_quota_us": 50_000,
+                "cpu/slurm/job_7/cpu.cfs_period_us": 100_000,
+                "memory/slurm/job_7/memory.limit_in_bytes": GIB,
+                "memory/slurm/job_7/step_0/memory.limit_in_bytes": 2 * GIB,
+            },
+        ),
+    ],
+    ids=["v2 container", "v2 unit", "v1 container", "v1 job"],
+)
+def test_the_least_limit_of_any_cgroup_above_the_process_counts(tmp_path, monkeypatch, lines, files):
+    for name, value in ({"cpu/cpu.cfs_period_us": 100_000, "own": lines.strip()} | files).items():
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / name).write_text(f"{value}\n")
+    monkeypatch.setattr(sizing, "CGROUPS", tmp_path)
+    monkeypatch.setattr(sizing, "OWN_CGROUPS", tmp_path / "own")
+    found = Machine.here(tmp_path)
+    assert (found.cores, found.memory_bytes) == (0.5, GIB)

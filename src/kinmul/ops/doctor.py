@@ -17,6 +17,7 @@ from pathlib import Path
 
 import httpx
 from cryptography import x509
+from msgspec.structs import replace
 
 from kinmul import __version__
 from kinmul.bundled.ceph import keys, reports, rules
@@ -112,13 +113,22 @@ def _configuration(config: Config, path: Path) -> Iterator[str]:
 
 
 def _ports(config: Config) -> Iterator[str]:
-    without_port = ("worker", "ledger") if config.ledger_socket else ("worker",)
+    without_port = {"worker"}
+    if config.ledger_socket:
+        without_port.add("ledger")
+    if config.external.ray_address:  # a head then runs only its drivers, which `_head` checks
+        without_port.add("head")
     listed = [node for node in config.nodes if node.role not in without_port]
-    for node in _unreachable(listed):
+    absent = {node.name: node for node in _unreachable(listed)}
+    for node in absent.values():
         yield (
             f"{node.name} does not listen at {node.host}:{node.port}; "
             f"run `kinmul node {node.role} --name {node.name}` there, or open the firewall"
         )
+    gateways = [replace(node, port=node.gateway_port) for node in config.nodes_of("coordinator")]
+    for node in _unreachable(gateways):
+        if node.name not in absent:
+            yield f"the gateway of {node.name} does not listen at {node.host}:{node.port}; open the firewall"
 
 
 def _ledger(config: Config, path: Path, directory: Path | None) -> list[str]:
@@ -267,6 +277,8 @@ def _workers(config: Config) -> Iterator[str]:
     pool = members.registered(config)
     if len(pool) < 2:
         yield f"{len(pool)} workers have registered and a job needs 2; run `kinmul node worker`"
+    elif sum(not one.draining for one in pool) < 2:
+        yield "a job needs 2 workers, and too many are drained; restart them, or run `kinmul workers release`"
     if len({one.machine for one in pool}) == 1 and (left := members.machines_that_left(config)):
         yield (
             f"only one machine has workers, so jobs wait for a second to check them; bring back one of "

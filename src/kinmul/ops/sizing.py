@@ -3,10 +3,10 @@
 journal/one-worker-fills-a-machine.md has the measurements behind these choices.
 """
 
-import contextlib
 import math
 import os
 import shutil
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Self
@@ -20,6 +20,7 @@ CORES_PER_WORKER = 8  # at most. A worker has one Python interpreter, through wh
 BYTES_PER_CORE = 2 * GIB  # at most. With less, tiles are smaller and rows are read from the disk again
 FEWEST_WORKERS = 4  # of a whole cluster, so that a job can lose two of them
 GROUP_SIZE = 6  # of the default code. Workers beyond the last whole group would be idle in a job
+CGROUPS, OWN_CGROUPS = Path("/sys/fs/cgroup"), Path("/proc/self/cgroup")
 _IDLE_WORKER_BYTES = 120 * MIB
 _RAY_NODE_BYTES = 280 * MIB
 _OTHER_NODES_BYTES = 3 * GIB
@@ -34,15 +35,34 @@ class Machine:
 
     @classmethod
     def here(cls, directory: Path) -> Self:
-        """Returns what this process may use, within a container's limits, and the room for `directory`."""
+        """Returns what this process may use, within its cgroups' limits, and the room for `directory`."""
         cores, memory_bytes = float(len(os.sched_getaffinity(0))), psutil.virtual_memory().total
-        with contextlib.suppress(OSError, ValueError):  # without a limit, each file says "max"
-            quota, period = map(int, Path("/sys/fs/cgroup/cpu.max").read_text().split())
-            cores = min(cores, quota / period)
-        with contextlib.suppress(OSError, ValueError):
-            memory_bytes = min(memory_bytes, int(Path("/sys/fs/cgroup/memory.max").read_text()))
+        for group in _cgroups():
+            # A version 2 file comes first, and then those of version 1.
+            if cpu := _limit(group, "cpu.max") or _limit(group, "cpu.cfs_quota_us", "cpu.cfs_period_us"):
+                cores = min(cores, cpu[0] / cpu[1])
+            if memory := _limit(group, "memory.max") or _limit(group, "memory.limit_in_bytes"):
+                memory_bytes = min(memory_bytes, memory[0])
         existing = next(folder for folder in (directory, *directory.absolute().parents) if folder.exists())
         return cls(cores, memory_bytes, shutil.disk_usage(existing).free)
+
+
+def _cgroups() -> Iterator[Path]:
+    """Yields the folders of this process's cgroups and of all above them, since each may have a limit."""
+    for line in OWN_CGROUPS.read_text().splitlines() if OWN_CGROUPS.exists() else ():
+        _, controllers, path = line.split(":", 2)
+        own = Path(path.lstrip("/"))
+        for controller in controllers.split(","):  # version 2 names none
+            yield from (CGROUPS / controller / each for each in (own, *own.parents))
+
+
+def _limit(group: Path, *files: str) -> list[int]:
+    """Returns the numbers in these files. There are none if a file is absent, or says "max" or -1."""
+    try:
+        words = [word for name in files for word in (group / name).read_text().split()]
+    except OSError:
+        return []
+    return list(map(int, words)) if all(map(str.isdigit, words)) else []
 
 
 def workers_of_cluster(machine: Machine, given: WorkerSettings) -> int:

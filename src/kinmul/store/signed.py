@@ -107,16 +107,23 @@ class _SignedBucket(Bucket):
             raise (Unreachable if isinstance(error, ConnectionError) else TryAgain)(cause) from None
 
     def _transport(self, authority: str) -> pyqwest.HTTPTransport:
-        if authority not in self._transports:
+        if authority in self._transports:
+            return self._transports[authority]
+        proxy = self._external.store_proxy
+        uses_tls = any(url.startswith("https:") for url in (self._endpoint, proxy or ""))
+        try:
             self._transports[authority] = pyqwest.HTTPTransport(
                 tls_ca_cert=authority.encode() or None,
-                tls_include_system_certs=bool(self._external.store_urls),
+                tls_include_system_certs=bool(self._external.store_urls) and uses_tls,
                 # pyqwest obeys HTTP_PROXY and its like unless it is given a proxy.
-                proxy=self._external.store_proxy or pyqwest.Proxy(self._endpoint, no_proxy=EVERY_HOST),
+                proxy=proxy or pyqwest.Proxy(self._endpoint, no_proxy=EVERY_HOST),
                 pool_idle_timeout=30,
                 pool_max_idle_per_host=KEPT,
                 **bulk.PLAIN_HTTP,
             )
+        except RuntimeError as error:
+            remedy = "install the package ca-certificates on its machine, or set external.store_authority"
+            raise Unreachable(f"a worker has no certificates to trust ({error}); {remedy}") from None
         return self._transports[authority]
 
 

@@ -130,7 +130,8 @@ def _on_foreign_node(placement: Placement, config: Config) -> tuple[Config, "Sit
 
     # If the service is on loopback, the workers are on its machine, and Ray's nodes stand for machines.
     local = ip_address(socket.gethostbyname(config.nodes_of("coordinator")[0].host)).is_loopback
-    machine, ip = (placement.start, "127.0.0.1") if local else (placement.node.ip, placement.node.ip)
+    machine = placement.start if local else placement.node.ip
+    ip = "127.0.0.1" if local else socket.gethostbyname(placement.node.ip)  # which Ray also lets be a name
     root = Path(config.external.ray_directory or Path(tempfile.gettempdir(), f"kinmul-{config.cluster_id}"))
     root.mkdir(mode=0o700, parents=True, exist_ok=True)
     if root.lstat().st_uid != os.getuid():
