@@ -5,6 +5,8 @@ The store is down throughout, so nothing but computing a segment again can end t
 
 import contextlib
 import itertools
+import math
+import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
@@ -13,6 +15,7 @@ import numpy as np
 import pytest
 from playwright.sync_api import expect
 
+from kinmul.coordinator.results.late_reads import SHORTEST_REPAIR_S
 from kinmul.data.chunks import digest
 from kinmul.ledger.connect import short_connection
 from kinmul.supervision import ports
@@ -171,7 +174,20 @@ def test_new_holders_that_freeze_too_are_passed_as_well(cluster, cohorts):
                 job.wait(120)
 
 
-def test_when_every_link_is_slow_no_segment_is_computed_more_than_once_again(cluster, cohorts):
+def test_new_holders_that_come_back_empty_are_passed(cluster, cohorts):
+    with store_down(cluster):
+        job = done_but_unarchived(cluster, *cohorts)
+        with frozen(cluster, holders_of(cluster, job)[0]):
+            assert np.array_equal(job.result(120)[:], TABLE)
+            job.wait(120)
+        emptied = [cluster[name] for name in holders_of(cluster, job)[0]]
+        with killed(cluster, [each.name for each in emptied]):
+            for file in tile_files(*emptied, job=job):
+                file.unlink()
+        assert np.array_equal(job.result(120)[:], TABLE)
+
+
+def test_when_every_link_is_slow_a_segment_is_computed_again_ever_more_rarely(cluster, cohorts):
     """To a gateway, its own full link looks just like this."""
     with store_down(cluster):
         job = done_but_unarchived(cluster, *cohorts)
@@ -179,10 +195,12 @@ def test_when_every_link_is_slow_no_segment_is_computed_more_than_once_again(clu
         size, epochs = len(httpx.get(url, trust_env=False).content), set()
         query = "SELECT epoch FROM unarchived_segments WHERE job_id = %s AND tile = 0"
         with slow(cluster, list(cluster.states()), size / 6), ThreadPoolExecutor(1) as thread:
-            reading = thread.submit(httpx.get, url, trust_env=False, timeout=100)
+            reading, began = thread.submit(httpx.get, url, trust_env=False, timeout=100), time.monotonic()
             wait_until(lambda: epochs.update(sql(cluster, query, job.id)[0]) or reading.done(), "the read")
+            read_s = time.monotonic() - began
         assert len(reading.result().content) == size
-        assert len(epochs - {1}) <= 1
+        # The first repair begins at once, the second 4 s later at the soonest, and the third 8 s after that.
+        assert len(epochs - {1}) <= 1 + math.log2(1 + read_s / (2 * SHORTEST_REPAIR_S))
 
 
 def test_a_slow_reader_has_nothing_computed_again(cluster, cohorts):

@@ -22,6 +22,7 @@ from kinmul.config import Config
 from kinmul.data import chunks
 from kinmul.errors import Refused
 from kinmul.integrity.worker_witness import WorkerWitness
+from kinmul.loops import keep_doing
 from kinmul.net import calls, http, tls
 from kinmul.planning.memory import MemoryBudget
 from kinmul.planning.pool import threads_for
@@ -150,11 +151,14 @@ class Worker:
             Link(_machine_folder(self._config, site) / "link-out"),
         )
         port = await self._server.start(site.host, site.port)
-        self._watching = asyncio.create_task(self._look_for_news())
-        self._beating = asyncio.create_task(self._pulse.beat())
-        self._metering = asyncio.create_task(self._equipment.meter.run())
-        self._saving = asyncio.create_task(save_permits(self._equipment.tiles, self._equipment.store.permits))
-        self._expiry = asyncio.create_task(self._expire())
+        loops = (
+            self._look_for_news,
+            self._pulse.beat,
+            self._equipment.meter.run,
+            self._save_permits,
+            self._expire,
+        )
+        self._loops = asyncio.gather(*map(keep_doing, loops))
         self.member = Member(
             name=site.name,
             machine=site.machine,
@@ -272,6 +276,9 @@ class Worker:
             silent=self._watch.silent,
             lacks_room=self._equipment.tiles.lacks_room,
         )
+
+    async def _save_permits(self) -> None:
+        await save_permits(self._equipment.tiles, self._equipment.store.permits)
 
     async def _look_for_news(self) -> None:
         """A report that is being held back goes at once if it would change where new jobs are placed."""

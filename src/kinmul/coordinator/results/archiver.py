@@ -10,23 +10,25 @@ import itertools
 import logging
 import time
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 import msgspec
 
 from kinmul.config import Config
-from kinmul.coordinator.results import late_reads, second_racks
+from kinmul.coordinator.results import second_racks
 from kinmul.coordinator.results.backlog import LONGEST_REST_S, RELAY, Backlog, Call, Entry
+from kinmul.coordinator.results.late_reads import LateReads
 from kinmul.coordinator.results.losses import Losses
 from kinmul.coordinator.results.pacing import Pace
 from kinmul.engine.client import Engine
-from kinmul.errors import Corrupt, KinmulError, Refused, Unavailable
+from kinmul.errors import Corrupt, KinmulError, Unavailable
 from kinmul.gateway import packing
 from kinmul.integrity import bucket, marks
 from kinmul.ledger import Ledger
 from kinmul.ledger.records.archive import TILES_AT_ONCE, UnarchivedTile
 from kinmul.ledger.records.limits import backlog_limit
 from kinmul.ledger.records.segments import StoredSegment
+from kinmul.loops import keep_doing
 from kinmul.pool.sessions import Pool
 from kinmul.protocol.tiles import Copied, Copy, Release
 from kinmul.store import keys
@@ -92,7 +94,7 @@ class Archiver:
         self._marking: asyncio.Task[list[Entry]] | None = None
         self._unmarked_since = time.monotonic()  # every tile that awaits its mark was stored later
         self._lost: list[Entry] = []
-        self._losses, self._pace = Losses(), Pace()
+        self._losses, self._pace, self._late_reads = Losses(), Pace(), LateReads(ledger)
         self._rereading = asyncio.Semaphore(REREADS_AT_ONCE)
         self._refusals: dict[str, str] = {}  # by table, until the ledger knows
         self._tasks: set[asyncio.Task[None]] = set()
@@ -103,7 +105,7 @@ class Archiver:
         """Call it once the pool is known, since a holder that is not in it counts as gone."""
         self._running = True
         steps = self._follow_ledger, self._keep_planning, self._look_for_uploads, self._release, self._spread
-        await asyncio.gather(*map(_keep_doing, (*steps, self._pass_late_holders)))
+        await asyncio.gather(*map(keep_doing, (*steps, self._pass_late_holders)))
 
     @property
     def is_anyone_uploading(self) -> bool:
@@ -176,7 +178,7 @@ class Archiver:
         """
         busy = self._backlog.tables or any(session.holdings for session in self._pool.sessions.values())
         await asyncio.sleep(BUSY_S if busy else IDLE_S / 2)
-        if await late_reads.compute_again(self._ledger, self._pool):
+        if await self._late_reads.compute_again(self._pool):
             self._reopened()
 
     async def _spread(self) -> None:
@@ -229,7 +231,9 @@ class Archiver:
                 actor = self._pool.sessions[call.holder].member.actor
                 answer = _decode_answer(await self._engine.call(actor, "archive", request))
                 await self._require_here([tiles[position] for position in answer.stored])
-        except (KeyError, KinmulError, msgspec.DecodeError) as error:
+        except Exception as error:  # of any kind, or the call would keep its stream for ever
+            if not isinstance(error, KeyError | KinmulError | msgspec.DecodeError):
+                log.exception("a call to archive tiles failed")
             answer = Copied(unavailable=repr(error))
         if answer.no_room:
             self._refusals[tiles[len(answer.stored) + len(answer.lacking)].table_id] = answer.no_room
@@ -353,16 +357,3 @@ class Archiver:
                 session.releases.append(release)
             elif holding.job in needed and must_give_up_tiles:
                 self._hurried.add(holding.job)
-
-
-async def _keep_doing(step: Callable[[], Awaitable[None]]) -> None:
-    """A failure here must not take the API and the running jobs down with it."""
-    while True:
-        try:
-            await step()
-            continue
-        except (Unavailable, Refused) as error:
-            log.warning("archiving is put off: %s", error)
-        except Exception:
-            log.exception("archiving failed")
-        await asyncio.sleep(0.5)

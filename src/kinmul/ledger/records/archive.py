@@ -43,7 +43,10 @@ class LateSegment(msgspec.Struct, frozen=True):
 
     table_id: str
     holders: tuple[str, ...]
-    only_if_down: bool  # it is computed again only if none of its holders answers
+    epoch: int  # that committed these copies
+    again: bool  # it has been computed again before
+    has_steps: bool  # so it can be computed again only with all of its job
+    job_s: float  # that its job took or, if a fault held that up, should have taken
 
 
 class UnarchivedTable(msgspec.Struct, frozen=True):
@@ -127,11 +130,13 @@ SELECT behind.*, page.* FROM behind, share, LATERAL (
 # A job of several steps can only be repeated as a whole, which is too dear for a mere delay. Nor is a
 # running job interrupted for a reader who comes early, and who can fetch that segment later.
 _LATE = f"""
-SELECT DISTINCT table_id, holders, again OR has_steps AS only_if_down FROM wanted_segments AS wanted,
+SELECT DISTINCT table_id, holders, epoch, again, has_steps, job_s FROM wanted_segments AS wanted,
     LATERAL (SELECT id || attempt AS table_id, plan -> 'reducer' ->> 'kind' = ANY (%(analyses)s::text[])
-        AS has_steps FROM jobs WHERE id = job_id AND {_BEHIND} AND state = 'done' AND error IS NULL OFFSET 0
+        AS has_steps,
+        coalesce(least(extract(epoch FROM ended_at - started_at)::float8, forecast_s), 0) AS job_s
+        FROM jobs WHERE id = job_id AND {_BEHIND} AND state = 'done' AND error IS NULL OFFSET 0
     ) AS job,
-    LATERAL (SELECT holders, again FROM unarchived_segments
+    LATERAL (SELECT holders, epoch, again FROM unarchived_segments
         WHERE job_id = wanted.job_id AND tile = wanted.tile OFFSET 0) AS held
 WHERE until > now()
     AND (SELECT good FROM segments WHERE job_id = wanted.job_id AND tile = wanted.tile OFFSET 0)

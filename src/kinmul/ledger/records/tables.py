@@ -149,7 +149,7 @@ UPDATE segments SET good = false WHERE job_id = %(id)s AND tile = ANY (ARRAY{_LO
 SELECT error FROM jobs WHERE id = %(id)s
 """
 
-# One that has been computed again already is left to its holders for as long as one of them answers.
+# One that has been computed again already is left to its holders while one of them counts as answering.
 _HELD_BY_THE_LATE = """
 SELECT tile, epoch FROM unarchived_segments AS held WHERE job_id = %(id)s
     AND NOT holders && CASE WHEN again THEN %(answering)s::text[] ELSE %(prompt)s::text[] END

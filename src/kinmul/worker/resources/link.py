@@ -135,6 +135,7 @@ class Link:
     def _look(self) -> None:
         """Begins what may begin, tells the others, and listens for them for as long as anything is left."""
         size, now, loop = 0, time.monotonic(), asyncio.get_running_loop()
+        self._look_soon(BEAT_S)  # first, so that an error below leaves no transfer waiting for ever
         with contextlib.suppress(OSError):
             size = os.preadv(self._descriptor, [self._rows.data], 0)
         rows = self._rows[: size // _ROW.itemsize]
@@ -153,9 +154,10 @@ class Link:
                 self._wake(row)
         self._ended.clear()
         if self._queue or self._following or self._running:
-            self._look_soon(BEAT_S)
             loop.add_reader(self._bell, self._woken)
         else:
+            assert self._timer
+            self._timer.cancel()
             loop.remove_reader(self._bell)
 
     def _admit(self, others: NDArray[np.void], places: int, best_rank: float, now: float) -> float:

@@ -25,8 +25,9 @@ from kinmul.worker.tasks.packing import Products, Unreadable, pack, unpack
 from kinmul.worker.tasks.tile_tasks import Ending
 
 _REMEDY = (
-    "This points to a bug in kinmul, so please report it. If the bug is in the compiled code, "
-    "workers started with KINMUL_KERNEL=numpy and KINMUL_CHECK=numpy avoid it"
+    "That worker's machine may be faulty, which a third machine would settle. If sound machines find the "
+    "same, it is a bug in kinmul, so please report it. If the bug is in the compiled code, workers started "
+    "with KINMUL_KERNEL=numpy and KINMUL_CHECK=numpy avoid it"
 )
 
 
@@ -57,9 +58,8 @@ async def _audit_tile(context: JobContext, task: Audit, effort: Effort) -> Endin
                 return await _compare(context, task.tile, products, disputed, effort)
             wrong = await _wrong_points(context, task, gathered, effort)
     if not wrong:
-        return Ending(
-            status="error", detail=f"tile {task.tile} fails its check although every reply passes. {_REMEDY}"
-        )
+        found = f"{context.equipment.name} finds that tile {task.tile} fails its check"
+        return Ending(status="error", detail=f"{found} although every reply passes. {_REMEDY}")
     why = f"miscomputed its reply for tile {task.tile}"
     faults = tuple(Fault(gathered.pieces[point].tag.task, "wrong", why) for point in sorted(wrong))
     if await _own_reply_fails(context, task, min(wrong), effort):
@@ -102,7 +102,8 @@ async def _compare(
     if sound and plan.sampling:  # whose checker searches the tile as it is packed
         sound = bool(await finishing.judge(context, tile, await threads.run(effort, own_piece), effort))
     if not sound:
-        return Ending(status="error", detail=f"tile {tile} changes when it is reduced and stored. {_REMEDY}")
+        detail = f"{context.equipment.name} finds that tile {tile} changes when it is reduced and stored"
+        return Ending(status="error", detail=f"{detail}. {_REMEDY}")
     return Ending(status="done" if await threads.run(effort, partial(is_right, disputed)) else "wrong")
 
 
