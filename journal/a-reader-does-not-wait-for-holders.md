@@ -29,6 +29,9 @@ waits for the end of such a repair, so a second reader is not held up by it eith
   of the unarchived part of each table that is read. Each further time needs holders that are really down.
 - A job of several steps, such as PCA, can only be repeated as a whole. That is done only if its holders are down.
 
+The last two rules were later replaced by a wait that doubles, since readers then waited for empty and for slow holders
+([N3061](bugs/N3061-a-reader-waited-for-empty-or-slow-holders.md)).
+
 ## Options
 
 Only the chosen one was built. The others were rejected on reading the code, for these reasons.

@@ -1,6 +1,7 @@
 """One faulty machine cannot make a sampled screen lose a pair: not a maker, a coordinator or a checker."""
 
 import dataclasses
+from unittest.mock import AsyncMock
 
 import numpy as np
 import pytest
@@ -9,10 +10,10 @@ from msgspec.structs import replace
 from kinmul.analyses.sampling import Drawn
 from kinmul.check import sampled
 from kinmul.errors import KinmulError, Unavailable
-from kinmul.protocol.tasks import Multiply, Source
+from kinmul.protocol.tasks import Audit, Multiply, Source
 from kinmul.worker import service
 from kinmul.worker.resources.turns import Effort
-from kinmul.worker.tasks import finishing, multiplying
+from kinmul.worker.tasks import auditing, finishing, multiplying
 from kinmul.worker.tasks import sampled as making
 from tests.check.jobs import JOBS, Rig
 
@@ -244,3 +245,10 @@ async def test_only_a_job_that_reads_whole_bands_from_the_disk_fetches_its_chunk
 ):
     rig = await started(job, tmp_path)
     assert [side.by_bands for side in await rig.context.sides()] == [by_bands, by_bands]
+
+
+async def test_an_auditor_that_fails_its_own_tile_says_that_its_machine_may_be_faulty(tmp_path, monkeypatch):
+    await (rig := await started("sampled", tmp_path)).make_tiles()
+    monkeypatch.setattr(finishing, "judge", AsyncMock(return_value=None))
+    ending = await auditing.audit(rig.context, Audit(200, 0, 0, (rig.made[0],), 1, rig.made[0]), Effort(0))
+    assert ending["detail"].startswith("worker finds") and "machine may be faulty" in ending["detail"]
