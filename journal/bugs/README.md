@@ -8,7 +8,6 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | | bug | found by |
 | --- | --- | --- |
 | N1081 | [If the ledger has outgrown its memory, a block that goes blank is noticed only after some minutes](N1081-a-block-goes-blank-under-the-running-ledger.md) | a testing model |
-| R2720 | [A waiting job's note blames kinmul for a faulty machine](R2720-a-waiting-job-blames-kinmul-for-a-faulty-machine.md) | a testing model |
 | R2621 | [Mixed traffic on one-core workers takes about twice as long as in 0.2.0](R2621-mixed-traffic-is-slower-than-in-0-2-0.md) | a run on 600 workers |
 | R2620 | [Small downloads can throttle a large one, long after they have ended](R2620-small-downloads-throttle-a-large-one.md) | a run on 96 machines |
 | N2693 | [A matrix's frequencies and weights count against no quota](N2693-marker-lists-escape-the-quota.md) | a testing model |
@@ -19,6 +18,16 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
+| N3062 | [An error could silently end one of a worker's background loops](N3062-an-error-could-end-a-workers-background-loop.md) | a testing model |
+| N3061 | [A reader waited for holders that had come back empty, and for a PCA's slow holders](N3061-a-reader-waited-for-empty-or-slow-holders.md) | a testing model |
+| N3060 | [`doctor` failed a sound cluster on an operator's Ray](N3060-doctor-failed-a-sound-cluster-on-an-operators-ray.md) | a testing model |
+| N3059 | [A worker without CA certificates could not read an http store](N3059-a-worker-needed-certificates-for-an-http-store.md) | a testing model |
+| N3058 | [Most cgroup limits were ignored when a node sized its workers](N3058-most-cgroup-limits-were-ignored.md) | a testing model |
+| N3057 | [Workers on Ray nodes with host names exchanged nothing](N3057-ray-nodes-with-host-names-exchanged-nothing.md) | a testing model |
+| N3056 | [A resting archive filled the workers' room, and all jobs stood still for a minute](N3056-a-resting-archive-filled-the-workers.md) | a testing model |
+| N3055 | [A worker's memory grew with the number of running matrix jobs](N3055-a-workers-memory-grew-with-its-jobs.md) | a testing model |
+| N3054 | [A PCA's shares took disk outside both budgets, and the job then never ended](N3054-a-pcas-shares-took-disk-outside-the-budgets.md) | a testing model |
+| R2720 | [A waiting job's note blames kinmul for a faulty machine](R2720-a-waiting-job-blames-kinmul-for-a-faulty-machine.md) | a testing model |
 | N2821 | [A haploid array's 1 is read as a heterozygous call](N2821-a-haploid-one-is-read-as-heterozygous.md) | a testing model |
 | N2820 | [Chromosome ten in Roman numerals is left out as X](N2820-a-roman-ten-is-dropped-as-x.md) | a testing model |
 | N2819 | [A herd that is uploaded without `--chr-set` loses its sexes](N2819-an-undeclared-herd-loses-its-sexes.md) | a testing model |
