@@ -10,6 +10,7 @@ import pytest
 import kinmul
 from kinmul.protocol import models, numbers
 from tests.client.support import run
+from tests.cluster import wait_until
 from tests.genotypes.writers import counting_other_alleles, study, write
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
@@ -179,3 +180,30 @@ def test_a_herd_is_declared_once_and_verified_by_its_record(client, tmp_path):
         assert said in " ".join(kinmul.verify(tmp_path / f"g{at}.grm.bin", path).options)
     with pytest.raises(kinmul.Refused, match="declared to have 29 autosomes, and --chr-set says 26"):
         declared.filter(chr_set=26)
+
+
+@pytest.mark.parametrize("second", ["stored", "a file", "none"])
+def test_an_interrupted_merge_or_filter_leaves_nothing_once_it_is_run_again(client, second):
+    """N3010. Its upload held the quota for a day, and no command listed it."""
+
+    def interrupt(done, total):
+        if done == total:
+            raise KeyboardInterrupt
+
+    def make(progress=None):
+        if second == "none":
+            return york.filter("made", progress=progress)
+        return client.merge(york, leeds, name="made", progress=progress)
+
+    calls = study(90, 3000).calls
+    york = client.upload(calls[:50])
+    leeds = client.upload(calls[50:]) if second == "stored" else calls[50:]
+    with pytest.raises(KeyboardInterrupt):
+        make(interrupt)
+    made = make()
+    assert made.name == "made"
+    assert made.info.digest == client.upload(calls[:50] if second == "none" else calls).info.digest
+    made.rename("first")
+    assert make().id != made.id
+    listed = sum(each.info.size_bytes for each in client.cohorts() if each.info.user == made.info.user)
+    wait_until(lambda: client.me().stored_bytes == listed, "only listed cohorts to take quota", 30)

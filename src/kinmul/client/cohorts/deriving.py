@@ -5,7 +5,6 @@ into a new cohort, which is stored as an upload is.
 """
 
 import gc
-import uuid
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
@@ -209,7 +208,8 @@ def derive(
     lists = source.rows, source.columns, np.flatnonzero(source.swapped)
     choice = b"" if name or shared else choices.encode(choices.Choice(*map(numbers.compress, lists)))
     make = partial(_make_chunks, service, [source.parent], *lists, progress)
-    return _store(service, source, source.parent, make, choice, name=name, shared=shared)
+    recipe = [numbers.to_text(each) for each in (source.rows, source.columns, source.swapped)]
+    return _store(service, source, source.parent, make, recipe, choice, name=name, shared=shared)
 
 
 def stack(
@@ -224,7 +224,9 @@ def stack(
     """Stores all samples of two cohorts with the same markers as one, with the labels of `source`."""
     lists = np.arange(source.samples), np.arange(source.markers), np.arange(0)
     make = partial(_make_chunks, service, parts, *lists, progress)
-    return _store(service, source, parent, make, b"", name=name, shared=False)
+    return _store(
+        service, source, parent, make, [part.digest for part in parts], b"", name=name, shared=False
+    )
 
 
 def _store(
@@ -232,25 +234,34 @@ def _store(
     source: Source,
     parent: models.CohortInfo,
     make_chunks: Callable[[models.Upload], list[str]],
+    recipe: Sequence[str],
     choice: bytes,
     *,
     name: str | None,
     shared: bool,
 ) -> models.CohortInfo:
-    """Begins an upload, has workers make its chunks, and completes it. With a `choice`, it is a view."""
+    """Begins an upload, has workers make its chunks, and completes it. With a `choice`, it is a view.
+
+    `recipe` says what the chunks are made of. The upload's key follows from it, so a command that is run
+    again takes over the upload that it had left, and no more of the quota.
+    """
     whole = validated(models.Completion, digests=[], labels=labels_of(source), name=name, shared=shared)
     completion, id_blocks = ids.set_apart(whole)
     request = models.NewUpload(
-        key=_key(source, completion) if choice and isinstance(source, StoredSource) else uuid.uuid4().hex,
+        key=chunks.digest(" ".join([parent.id, *recipe, completion.model_dump_json()]).encode()),
         samples=source.samples,
         markers=source.markers,
         parent=parent.id,
         view=models.NewView(digest=chunks.digest(choice), size=len(choice)) if choice else None,
     )
+    upload = service.call(models.Upload, "POST", "/uploads", request)
+    while upload.cohort and not choice:  # an earlier run has ended, and only a view is found again
+        request = request.model_copy(update={"key": chunks.digest(f"{request.key} {upload.id}".encode())})
+        upload = service.call(models.Upload, "POST", "/uploads", request)
     # Commands with the same filters share an unnamed upload, and one that is refused gives it up.
     may_pass = ("bad-input",) if name or shared else ("bad-input", "not-found")
     tries = 0
-    while not (cohort := (upload := service.call(models.Upload, "POST", "/uploads", request)).cohort):
+    while not (cohort := upload.cohort):
         tries += 1
         try:
             ids.send(service, upload.id, completion.ids, id_blocks)
@@ -272,6 +283,7 @@ def _store(
         except Corrupt:
             abandon(service, upload)
             raise
+        upload = service.call(models.Upload, "POST", "/uploads", request)
     return with_labels(service, cohort, label_digests.of_labels(whole.labels), is_own=bool(name or shared))
 
 
@@ -311,12 +323,6 @@ def _make_chunks(
         if progress:
             progress(len(digests), upload.chunks)
     return digests
-
-
-def _key(source: StoredSource, completion: models.Completion) -> str:
-    """The same for the same choice, so that a command that is run again takes no more of the quota."""
-    choice = [numbers.to_text(each) for each in (source.rows, source.columns, source.swapped)]
-    return chunks.digest(" ".join([source.parent.id, *choice, completion.model_dump_json()]).encode())
 
 
 def counting_s(cohort: models.CohortInfo) -> float:
