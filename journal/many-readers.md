@@ -1,5 +1,7 @@
 # Downloads share the store's streams
 
+The shares described here have since been replaced by [counting reads at the gateway](one-download.md).
+
 **The problem.** With 110 readers of two large tables, `3f03ce4` sent 46% of its bytes for nothing, and reads failed. [One retry policy](one-retry-policy.md) has since bounded the backups,
 but each reader still opened 16 streams. That is 1,760 requests in the store's queues, and an upload's chunk waits behind its share of them.
 

@@ -102,7 +102,7 @@ The run of 47.7 s had the same upload and job. Its client's disk became 100% bus
 Twelve nodes were cut off about 3 s into the job, with the first ledger, a store node and a gateway. **The job took no longer:** 10.0 s, against 11.3 and 10.0. Small jobs waited for up to 6.2 s.
 
 **The read took 47 s, because the service allowed it only two requests at a time.** A bundle took just 0.06 s, and the client's disk was idle. The small jobs' client had moved to the same coordinator during the ledger's failover,
-and a coordinator divides its streams equally among all downloads of the last 6 s, finished or not. That explains a share of 8, but not of 2. It is filed as [R2620](bugs/R2620-small-downloads-throttle-a-large-one.md), since it was found after the source was frozen.
+and a coordinator divides its streams equally among all downloads of the last 6 s, finished or not. That gave a share of 8 tiles, and a bundle counted as three. It is filed as [R2620](bugs/R2620-small-downloads-throttle-a-large-one.md), since it was found after the source was frozen.
 The healthy runs escaped it only because their two clients had chosen different coordinators.
 
 ## The guard: 600 workers with 5% impaired

@@ -176,7 +176,7 @@ class PolicySettings(Section, frozen=True, kw_only=True):
     wait_for_archive: bool = False
     # While more is unarchived, jobs wait to start.
     archive_backlog_bytes: Annotated[int, Range(1, _MOST_BYTES, "follows worker.tile_bytes")] = 0
-    # Tiles on their way at once: to the store, and to all readers.
+    # Tiles on their way at once: to the store, and from it to all readers.
     archive_streams: Annotated[int, Range(1, _MOST_AT_ONCE, "follows the size of the store")] = 0
     read_streams: Annotated[int, Range(1, _MOST_AT_ONCE, "follows the size of the store")] = 0
     # 0 keeps tables until they are deleted. A period frees room, of which 120 jobs an hour were estimated to

@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from kinmul.coordinator.api.tables import DOWNLOAD_TILES
 from kinmul.ledger.connect import short_connection
 from kinmul.ops.draining import drain_archive
 from tests import matrices
@@ -14,7 +15,7 @@ A, B = matrices.cohort(9600, 2000, 1), matrices.cohort(9000, 2000, 2)  # about 9
 
 def test_a_download_that_never_ends_does_not_hold_up_a_drain():
     def go_on_reading(*_) -> None:
-        Caller(cluster).ask("POST", f"/jobs/{job.id}/bundle-urls", download="0123456789abcdef")
+        Caller(cluster).ask("POST", f"/jobs/{job.id}/bundle-urls", chunks=list(range(DOWNLOAD_TILES)))
 
     def is_reader_known() -> bool:
         go_on_reading()

@@ -2,8 +2,8 @@
 
 import asyncio
 import json
+import re
 import threading
-import time
 from types import SimpleNamespace
 
 import numpy as np
@@ -18,6 +18,7 @@ from kinmul.coordinator.results import bundling
 from kinmul.data.chunks import digest
 from kinmul.gateway import bundles as gateway
 from kinmul.gateway import reading
+from kinmul.ledger.fairness import FairSlots
 from kinmul.ledger.records.segments import StoredSegment
 from kinmul.ledger.records.tables import Span
 from kinmul.net.policy import Policy
@@ -37,7 +38,7 @@ class Service:
     timeout_s = 30
 
     def __init__(self):
-        self.segments, self.objects, self.asked, self.ranges, self.streams = {}, {}, [], [], None
+        self.segments, self.objects, self.asked, self.ranges = {}, {}, [], []
         self.connections = SimpleNamespace(chunks=Policy("gateway", min_delay_s=60), trusting=lambda _: None)
         self.connections.watching_gateways = lambda _: lambda _: float("inf")
         for first in range(SIDE):
@@ -62,7 +63,7 @@ class Service:
             found = [each for each in self.segments.values() if asked.start <= each.tile < asked.stop]
             listed = json.dumps([(each.tile, each.size_bytes, each.digest) for each in found])
             listing = bundling.of_segments(Span("job", SIDE * len(found), len(found), listed), self.sign)
-        return listing.model_copy(update={"streams": self.streams if asked.download else None})
+        return listing
 
     def sign(self, path):
         return [f"http://gateway{path}"]
@@ -70,13 +71,13 @@ class Service:
     def exchange(self, _, url, *more):
         *_, kind, last = url.split("/")
         reader = reading.Reader.__new__(reading.Reader)
-        reader._store = self
+        reader._store, reader._store_turns = self, FairSlots(99)
         if kind == "tile":
             wanted = reading.Wanted(self.segments[int(last) % SIDE], int(last))
             [found] = asyncio.run(reader.read_once([wanted]))
             return (200, found) if isinstance(found, bytes) else (500, b"")
         path = {"tiles": last} if kind == "bundle" else {"start": kind, "stop": last}
-        return 200, asyncio.run(gateway.read(self, reader, {"table": "job", **path}))
+        return 200, asyncio.run(gateway.read(self, reader, {"table": "job", **path}, "ada"))
 
     async def named(self, _, firsts):
         return [self.segments[first] for first in set(firsts)]
@@ -144,22 +145,30 @@ def test_the_bytes_between_distant_tiles_are_not_read(service, monkeypatch):
     assert sorted(service.ranges) == [30, 60]
 
 
-def test_a_download_keeps_to_its_share_and_renews_it(service, monkeypatch):
-    monkeypatch.setattr(models, "RENEW_STREAMS_S", 0)
-    under_way, most, counting, exchange = 0, 0, threading.Lock(), service.exchange
+@pytest.mark.parametrize("read", [lambda each: each.tiles(range(SIDE**2)), Download.segments])
+def test_a_read_that_is_interrupted_ends_its_requests_though_the_gateway_is_frozen(service, read):
+    """N3005. Python waits for their threads before it exits."""
+    thawed, exchange = threading.Event(), service.exchange
+    service.timeout_s, before = 3600, set(threading.enumerate())
 
-    def counted(*asked):
-        nonlocal under_way, most
-        with counting:
-            most = max(most, under_way := under_way + 1)
-        time.sleep(0.01)
-        with counting:
-            under_way -= 1
-        return exchange(*asked)
+    def left():
+        return [each for each in set(threading.enumerate()) - before if not each.daemon]
 
-    service.streams, service.exchange = 3, counted
-    assert dict(service.download().tiles(range(SIDE**2))) == STORED
-    assert most <= 3 and any(each.download and not each.chunks for each in service.asked)
+    def first_only(_, url, *more):
+        if not re.search(r"/bundle/(0/|1\.1,)", url):
+            thawed.wait()
+        return exchange(_, url)
+
+    service.exchange = first_only
+    parts = read(service.download())
+    try:
+        next(parts)
+        assert left()
+        with pytest.raises(KeyboardInterrupt):
+            parts.throw(KeyboardInterrupt)
+        wait_until(lambda: not left(), "the read's threads to end", 30)
+    finally:
+        thawed.set()
 
 
 def test_the_next_tiles_are_listed_before_the_last_have_come(service):

@@ -7,7 +7,11 @@ import os
 import platform
 import resource
 import shutil
+import subprocess
+import sys
 import tempfile
+import threading
+import time
 from collections import Counter
 from pathlib import Path
 from types import SimpleNamespace
@@ -18,7 +22,7 @@ import zarr
 
 import kinmul
 from kinmul.analyses.storage import blosc, compress_tile
-from kinmul.client.export import blocks, npy
+from kinmul.client.export import blocks, npy, partials
 from kinmul.client.export.destinations import whole
 from kinmul.client.export.draft import drafting
 from kinmul.client.results.table import Table
@@ -79,7 +83,7 @@ class Service:
     def call(self, _, method, path, asked=None, **options):
         if self.refusal:
             raise self.refusal
-        assert path.endswith("/bundle-urls") and (self.is_done or asked.early)
+        assert path.endswith("/bundle-urls") and asked.chunks and (self.is_done or asked.early)
         placed = [(n, StoredSegment("job", n, digest(self.tiles[n]), 1 << 20, True)) for n in asked.chunks]
         return bundling.of_tiles(placed, lambda path: [f"http://gateway{path}"])
 
@@ -185,16 +189,40 @@ def test_a_tile_that_has_another_digest_in_the_end_is_fetched_again(path, kind):
 
 
 @pytest.mark.parametrize("kind", KINDS)
-def test_what_cannot_be_fetched_early_only_comes_later(path, kind):
+def test_what_cannot_be_fetched_early_only_comes_later(path, kind, caplog):
     service = Service(kind)
     with drafting(service, path) as draft:
-        for service.refusal in kinmul.Unavailable("away"), kinmul.Refused("bad-input", "an earlier version"):
+        for service.refusal in kinmul.Unavailable("away"), kinmul.Refused("bad-input", "it has no such tile"):
             service.commit(draft, service.tiles)
+            assert str(service.refusal) in caplog.text
         service.refusal, service.withheld = None, set(sorted(service.tiles)[1::5])
         service.commit(draft, service.tiles)
         service.complete(draft)
     service.check(path)
     assert service.fetched == Counter(service.tiles.keys())
+
+
+@pytest.mark.parametrize("error", [kinmul.Refused("unauthorized", "revoked"), kinmul.Corrupt("faulty")])
+def test_an_early_fetch_hides_no_error_that_will_not_pass(path, error):
+    """N3003."""
+    service = Service()
+    with pytest.raises(type(error)), drafting(service, path) as draft:
+        service.refusal = error
+        service.commit(draft, service.tiles)
+
+
+@pytest.mark.parametrize("path", ["zarr"], indirect=True)
+def test_an_early_fetch_ends_at_its_deadline_and_the_done_jobs_has_none(path, monkeypatch):
+    """N3004."""
+    service, thawed = Service(), threading.Event()
+    service.timeout_s = 3600
+    monkeypatch.setattr(transfer, "_exchange", lambda *asked: thawed.wait(60) and Service.exchange(*asked))
+    with drafting(service, path) as draft:
+        draft.offer(Committed(outline=service.manifest, tiles=list(service.tiles)))
+        assert not draft.advance(0, None, time.monotonic() + 0.5) and not service.fetched
+        thawed.set()
+        service.complete(draft)
+    service.check(path)
 
 
 def without_a_whole_band(service):
@@ -220,8 +248,11 @@ def test_tiles_come_before_any_band_is_whole_and_are_held_against_the_final_dige
     assert service.fetched == Counter(right.keys()) + Counter(changed)
 
 
-@pytest.mark.parametrize("kind", ["plain", "transposed"])
-def test_a_quota_that_has_room_only_for_the_table_is_enough(path, kind, monkeypatch):
+@pytest.mark.parametrize("kind", KINDS)
+@pytest.mark.parametrize("is_early", [False, True])
+def test_a_quota_that_has_room_only_for_the_table_is_enough(path, kind, is_early, monkeypatch):
+    """N3006, for A·Aᵀ."""
+
     def write_bytes(file, data, real=Path.write_bytes):
         if file.parent.parent == path.parent and file.name.isdigit():
             real(file, data[:10])
@@ -231,12 +262,23 @@ def test_a_quota_that_has_room_only_for_the_table_is_enough(path, kind, monkeypa
     service = Service(kind)
     monkeypatch.setattr(Path, "write_bytes", write_bytes)
     with drafting(service, path) as draft:
-        for _ in range(3):
+        for _ in range(3 if is_early else 0):
             service.commit(draft, without_a_whole_band(service))
         assert not list(path.parent.glob("*partial*/[0-9]*"))
         service.complete(draft)
     service.check(path)
-    assert max(service.fetched.values()) <= 2
+    assert max(service.fetched.values()) <= (3 if is_early and kind == "symmetric" else 2)
+
+
+@pytest.mark.parametrize("path", ["uncached"], indirect=True)
+@pytest.mark.parametrize("kind", KINDS)
+def test_waiting_tiles_that_a_cleaner_removes_are_fetched_again(path, kind):
+    service = Service(kind)
+    with drafting(service, path) as draft:
+        service.commit(draft, without_a_whole_band(service))
+        assert [file.unlink() for file in path.parent.glob("*partial*/[0-9]*")]
+        service.complete(draft)
+    service.check(path)
 
 
 def test_a_draft_that_was_begun_for_other_tiles_is_begun_again(path):
@@ -392,6 +434,25 @@ def test_a_draft_from_another_machine_is_copied_since_its_lock_may_not_reach_her
     assert not service.fetched
 
 
+def test_a_draft_from_another_machine_takes_no_more_room_on_its_way(path, monkeypatch):
+    """N3007."""
+
+    def room():
+        return sum(each.stat().st_blocks for each in path.parent.rglob("*") if each.is_file()) * 512
+
+    def removing(folder, real=shutil.rmtree, **options):
+        seen.append(room())
+        real(folder, **options)
+
+    service, seen = Service(), []
+    service.interrupt(path, 1).with_name("kinmul.lock").write_text("another")
+    before = room()
+    monkeypatch.setattr(partials, "_MOVED_BYTES", 1 << 16)
+    monkeypatch.setattr(shutil, "rmtree", removing)
+    service.save(path)
+    assert not service.fetched and max(seen) < 1.2 * before
+
+
 def test_two_commands_that_write_one_path_have_a_draft_each(path):
     first, second = Service(), Service(seed=1)
     with drafting(first, path) as draft:
@@ -456,6 +517,22 @@ def test_a_table_may_have_more_bands_than_the_process_may_open_files(path):
         service.save(path)
     finally:
         resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+
+
+def test_the_files_of_a_hundred_matrices_are_drafted_under_the_limit_that_macos_sets(tmp_path):
+    """N3011. It has a process of its own, whose limit it may lower."""
+    script = """if True:
+        import contextlib, pathlib, resource
+        from kinmul.client.export.destinations import together
+        resource.setrlimit(resource.RLIMIT_NOFILE, (256, resource.getrlimit(resource.RLIMIT_NOFILE)[1]))
+        with contextlib.ExitStack() as stack:
+            for matrix in range(100):
+                drafts = stack.enter_context(together(*(pathlib.Path(f"{matrix}.{n}") for n in range(4))))
+                [stack.enter_context(draft.open("w")) for draft in drafts[:2]]
+                [draft.touch() for draft in drafts[2:]]
+    """
+    subprocess.run([sys.executable, "-c", script], cwd=tmp_path, check=True)
+    assert len(list(tmp_path.iterdir())) == 400
 
 
 @pytest.mark.parametrize("path", ["zarr"], indirect=True)

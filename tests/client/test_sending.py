@@ -1,6 +1,7 @@
 """The client's side of a chunk's way to a gateway, against a stand-in for the gateway."""
 
 import gc
+import math
 import threading
 import time
 import weakref
@@ -11,11 +12,13 @@ from unittest.mock import Mock
 import numpy as np
 import pytest
 
-from kinmul.client.cohorts import upload
+from kinmul.client.cohorts import sending, upload
 from kinmul.client.cohorts.sending import Sender
 from kinmul.client.transport.service import ServiceConnection
 from kinmul.data.cohorts.sources import open_source
 from kinmul.errors import Refused, Unavailable
+from kinmul.net import policy
+from kinmul.net.policy import Budget, TryAgain, Unreachable
 from kinmul.net.proof import PROOF_HEADER
 from kinmul.protocol import models
 from tests.buckets.mock import serving
@@ -149,3 +152,55 @@ def test_a_refusal_is_passed_on_only_if_the_upload_is_known_not_to_be_complete(m
     with pytest.raises(raised) as error:
         uploader.finish(SimpleNamespace(id="c-0"), SimpleNamespace(ids=None), None)
     assert error.value is (refusal if raised is Refused else answer)
+
+
+def sender_through(monkeypatch, exchange, gateways="ab"):
+    """`exchange` takes each attempt, in place of the network. The timeout is 3 s."""
+    service = ServiceConnection("http://127.0.0.1:1", "token", ca=None, timeout_s=3)
+    service.call = lambda *_: models.Urls(urls=[[f"http://{each}/uploads/0" for each in gateways]])
+    service.connections.watching_gateways = lambda _: lambda _: math.inf
+    service.connections.uploads.hedge_delay_s = 0
+    service.connections.uploads.hedges = Budget(0, math.inf)
+    monkeypatch.setattr(sending, "_exchange", lambda *asked: exchange(asked[4]))
+    return Sender(service, models.Upload(id="c-1", chunks=1, staged=[]))
+
+
+@pytest.mark.parametrize("gateways", ["a", "ab"])
+@pytest.mark.parametrize("slow_try", [1, 2])
+def test_the_time_for_which_a_chunk_was_being_sent_is_no_failure(monkeypatch, gateways, slow_try):
+    """N3008. A gateway dies after it has been taking the chunk for longer than the timeout."""
+    tries = []
+
+    def exchange(attempt):
+        tries.append(attempt)
+        while len(tries) == slow_try and time.monotonic() < attempt.began + 4:
+            time.sleep(0.05)
+            attempt.progress()
+        if len(tries) <= slow_try:
+            raise TryAgain("reset")
+        return 200, ""
+
+    sender_through(monkeypatch, exchange, gateways).put(0, b"chunk", "digest")
+    assert len(tries) == slow_try + 1
+
+
+@pytest.mark.parametrize("failures", [0, 3])
+def test_the_time_for_which_an_upload_was_suspended_is_no_failure(monkeypatch, failures):
+    """N3009. The clock leaps during one attempt, as the process sees it after Ctrl-Z."""
+    tries, leap, real = [], [0], time.monotonic
+
+    def exchange(attempt):
+        tries.append(attempt)
+        if len(tries) == 1 + failures // 2:
+            leap[0] = 1000
+            time.sleep(0.6)
+        if len(tries) <= failures:
+            raise Unreachable("refused")
+        return 200, ""
+
+    for module in policy, sending:
+        monkeypatch.setattr(module, "time", SimpleNamespace(monotonic=lambda: real() + leap[0]))
+    sender = sender_through(monkeypatch, exchange)
+    sender._service.timeout_s = 60
+    sender.put(0, b"chunk", "digest")
+    assert len(tries) > failures

@@ -24,7 +24,7 @@ async def rig(desk, monkeypatch):  # noqa: F811
 
     monkeypatch.setattr(runner, "OwnedJob", owned_job)
     monkeypatch.setattr(runner, "CLAIM_EVERY_S", 0)
-    for part in ("Confirmer", "Archiver", "Readers"):
+    for part in ("Confirmer", "Archiver"):
         monkeypatch.setattr(runner, part, Mock())
     rig = Rig(desk)
     monkeypatch.setattr(runner, "time", Mock(monotonic=lambda: rig.now))

@@ -274,7 +274,7 @@ class Job(Generic[ResultT]):
             left_s = math.inf if self.info.waiting_for else self.info.seconds_left or 0
             period_s = min(max(EARLY_POLL_S, left_s / 20), WATCHED_POLL_S if watch else POLL_S)
             look_at = time.monotonic() + period_s
-            is_busy = draft.advance(WATCHED_POLL_S, progress)
+            is_busy = draft.advance(WATCHED_POLL_S, progress, deadline)
             wait_s = 0 if is_busy else max(0, look_at - time.monotonic())
             committed = self._poll(wait_s, deadline, {}, committed_from=wanted).committed
             if committed:

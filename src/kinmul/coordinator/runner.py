@@ -25,7 +25,6 @@ from kinmul.coordinator.jobs.stepped import SteppedJob
 from kinmul.coordinator.jobs.tending import Tender, repeat
 from kinmul.coordinator.jobs.watchdog import Crash, Watchdog
 from kinmul.coordinator.results.archiver import Archiver
-from kinmul.coordinator.results.readers import Readers
 from kinmul.coordinator.results.selecting import Selector
 from kinmul.coordinator.sampling import Sampler
 from kinmul.engine.client import Engine
@@ -83,7 +82,6 @@ class Runner:
             self._pool, engine, ledger.members, partial(bucket.refuse_if_lost, ledger, store)
         )
         self.archiver = Archiver(config, ledger, store, self._pool, engine, gateway, self.wake, name)
-        self.readers = Readers(config)
         self.deputies = Deputies(config, Offer(ledger, self._confirm_loss, self.report))
         self._owned: dict[str, tuple[Job, asyncio.Task[None]]] = {}
         self._tender = Tender(self._pool)

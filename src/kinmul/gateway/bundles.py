@@ -11,7 +11,7 @@ ROUTES = "/tables/{table}/bundle/{tiles}", "/tables/{table}/bundle/{start}/{stop
 WAIT_S = 1.5
 
 
-async def read(segments: Segments, reader: Reader, path: Mapping[str, str]) -> bytes:
+async def read(segments: Segments, reader: Reader, path: Mapping[str, str], user: str) -> bytes:
     """`path` has the fields of one of the routes, and has been signed."""
     if "tiles" in path:
         places = [tuple(map(int, each.split("."))) for each in path["tiles"].split(",")]
@@ -20,5 +20,5 @@ async def read(segments: Segments, reader: Reader, path: Mapping[str, str]) -> b
     else:
         small = await segments.between(path["table"], int(path["start"]), int(path["stop"]), BUNDLE_BYTES)
         wanted = {each.tile: Wanted(each) for each in small}
-    outcomes = zip(wanted, await reader.read(list(wanted.values()), WAIT_S), strict=True)
+    outcomes = zip(wanted, await reader.read(list(wanted.values()), WAIT_S, user), strict=True)
     return pack({number: data for number, data in outcomes if isinstance(data, bytes)})

@@ -20,6 +20,7 @@ from typing import cast
 from kinmul.config import MIB, Config
 from kinmul.data.chunks import digest
 from kinmul.errors import Corrupt, Unavailable
+from kinmul.ledger.fairness import RESERVED, FairSlots, on_behalf_of
 from kinmul.ledger.records.segments import Segments, StoredSegment
 from kinmul.net import http, tls
 from kinmul.net.bulk import BulkClient
@@ -36,8 +37,21 @@ PARTS_PER_REQUEST = 64  # to a holder. Their names must fit the request's first 
 GAP_BYTES = MIB // 2  # between two parts of an object, which take less time to read than a request does
 THREADED_BYTES = MIB // 4  # parts that are larger, on average, are hashed beside the event loop
 AT_ONCE = 32  # requests for one reader
+STREAMS_PER_STORE_NODE = 12  # enough to keep it busy, though each read picks its node at random
+FEWEST_STREAMS, EXTERNAL_STREAMS = 32, 512
+FEWEST_OF_A_PROCESS = 4  # since connections fall unevenly on the processes
 
 Outcome = bytes | Corrupt | Unavailable
+
+
+def store_streams(config: Config, processes: int) -> int:
+    """Returns how many reads each of a gateway's processes may have under way at the store.
+
+    A store only queues what it cannot serve, and uploads and the inputs of jobs would wait in that queue.
+    """
+    bundled = max(FEWEST_STREAMS, STREAMS_PER_STORE_NODE * len(config.nodes_of("store")))
+    total = config.policy.read_streams or (EXTERNAL_STREAMS if config.external.store_urls else bundled)
+    return max(FEWEST_OF_A_PROCESS, total // max(1, processes * len(config.gateways)))
 
 
 class Wanted:
@@ -53,7 +67,8 @@ class Wanted:
 class _Read:
     """The state of one call. A part goes by its position in `wanted`, and may have several requests."""
 
-    def __init__(self, wanted: Sequence[Wanted]) -> None:
+    def __init__(self, wanted: Sequence[Wanted], user: str = "") -> None:
+        self.user = user
         self.wanted = list(wanted)  # each with the latest place that is known
         self.outcomes: list[Outcome] = [b"" if each.tile is None else EMPTY_TILE for each in wanted]
         self.open = {at for at, each in enumerate(wanted) if each.part.size}  # without a final outcome
@@ -110,15 +125,16 @@ class _Read:
 class Reader:
     """All bytes that it returns have their digest. One call reads one table."""
 
-    def __init__(self, config: Config, segments: Segments, store: Store) -> None:
+    def __init__(self, config: Config, segments: Segments, store: Store, processes: int = 1) -> None:
         self._segments, self._store = segments, store
+        self._store_turns = FairSlots(store_streams(config, processes) + RESERVED)  # for other users' reads
         self._workers = BulkClient(config.secrets.pool_key, tls.pool_context(config))
         # A frozen holder can hold up every read that is under way, and each of those needs a backup.
         self._policy = Policy("holder", min_delay_s=LATE_S, burst=2 * AT_ONCE, in_flight=http.MAX_ASKING)
 
-    async def read(self, wanted: Sequence[Wanted], wait_s: float) -> list[Outcome]:
+    async def read(self, wanted: Sequence[Wanted], wait_s: float, user: str = "") -> list[Outcome]:
         """Follows segments that are archived or computed again meanwhile. Retries for `wait_s` seconds."""
-        read = _Read(wanted)
+        read = _Read(wanted, user)
         if not read.open:
             return read.outcomes
         first = self._ask(read, read.open)
@@ -170,26 +186,31 @@ class Reader:
 
         async def stream() -> None:
             for parts in waiting:
-                read.note(parts, await self._fetch(list(parts.values()), partial(read.asked_everyone, parts)))
+                asked_everyone = partial(read.asked_everyone, parts)
+                read.note(parts, await self._fetch(list(parts.values()), read.user, asked_everyone))
 
         streams = [asyncio.create_task(stream()) for _ in requests[:AT_ONCE]]
         for task in streams:
             read.watch(task)
         return streams
 
-    async def _fetch(self, wanted: Sequence[Wanted], asked_everyone: Callable[[], None]) -> list[Outcome]:
+    async def _fetch(
+        self, wanted: Sequence[Wanted], user: str, asked_everyone: Callable[[], None]
+    ) -> list[Outcome]:
         try:
             if wanted[0].segment.is_archived:
-                return await self._from_store(wanted)
+                return await self._from_store(wanted, user)
             return await self._from_holders(wanted, asked_everyone)
         except (Corrupt, Unavailable) as error:
             return [error] * len(wanted)
 
-    async def _from_store(self, wanted: Sequence[Wanted]) -> list[Outcome]:
+    async def _from_store(self, wanted: Sequence[Wanted], user: str) -> list[Outcome]:
         """`wanted` are in the order of one object."""
         key = keys.table_tile(*wanted[0].segment.place)
         starts = [each.segment.start + each.part.start for each in wanted]
-        data = await self._store.get_range(key, first := starts[0], starts[-1] + wanted[-1].part.size)
+        with on_behalf_of(user):
+            async with self._store_turns.held(None):
+                data = await self._store.get_range(key, first := starts[0], starts[-1] + wanted[-1].part.size)
         found = await _checked(data, [start - first for start in starts], wanted)
         rotten = Mismatch(f"the store has {key}, but it fails its hash")
         return [rotten if each is None else each for each in found]

@@ -18,7 +18,7 @@ from aiohttp import web
 
 from kinmul.config import Config, Node
 from kinmul.errors import Corrupt, Unavailable
-from kinmul.gateway import bundles
+from kinmul.gateway import bundles, processes
 from kinmul.gateway.granting import Grantor
 from kinmul.gateway.packing import Packer
 from kinmul.gateway.patience import PatientDatabase
@@ -53,7 +53,7 @@ async def serve(
     """Runs until cancelled. The first of a gateway's processes archives for a coordinator in `folder`."""
     database, store = PatientDatabase(config, size=4), Store(config)
     segments, intake = Segments(database), Intake(config, node, database)
-    reader = Reader(config, segments, store)
+    reader = Reader(config, segments, store, processes.count(config, node))
     await (gateway := Gateway(Signer(config, node_start), segments, reader, intake)).listen(
         config, node, port, Grantor(config, database, store)
     )
@@ -107,18 +107,18 @@ class Gateway:
             wanted = [Wanted(found[0], int(path["tile"]))]
             async with self._turns[user]:
                 with self.read_times.measuring():
-                    [outcome] = await self._reader.read(wanted, wait_s=0)
+                    [outcome] = await self._reader.read(wanted, 0, user)
                 if isinstance(outcome, bytes):
                     return await http.send(request, http.Reply(HTTPStatus.OK, outcome, _HEADERS))
             if isinstance(outcome, Corrupt) or time.monotonic() >= deadline:
                 raise outcome
-            await self._reader.read(wanted, deadline - time.monotonic())
+            await self._reader.read(wanted, deadline - time.monotonic(), user)
         raise Missing("the table was deleted")
 
     async def _bundle(self, request: web.Request, user: str) -> web.StreamResponse:
         async with self._turns[user]:
             with self.read_times.measuring():
-                body = await bundles.read(self._segments, self._reader, request.match_info)
+                body = await bundles.read(self._segments, self._reader, request.match_info, user)
             return await http.send(request, http.Reply(HTTPStatus.OK, body, _HEADERS))
 
 

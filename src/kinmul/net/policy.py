@@ -36,6 +36,7 @@ LAST_TOKEN_FACTOR = 4  # the last token is kept for a request that is this many 
 IDLE_SHARE = 1 / 8  # an idle link is waited on for at least this share of the hedge delay
 FIRST_BACKOFF_S, MAX_BACKOFF_S = 0.05, 2.0  # the cap is the most that backing off adds to an outage
 POLL_S = 0.025  # how often a request that waits for a token looks again
+LOOK_S = 0.25  # how often a thread's request looks whether it is still wanted
 WARN_AFTER_S = 3.0
 
 log = logging.getLogger(__name__)
@@ -228,12 +229,15 @@ class Policy:
         timeout_s: float,
         work_s: float = 0,
         frozen_at: Callable[[Attempt], float] = lambda _: math.inf,
+        look: Callable[[], None] = lambda: None,
     ) -> T:
         """As `call`, for threads. `work_s` is how long a healthy server may take over this one request.
 
-        An attempt is also late once the time has come that `frozen_at` then gives for it.
+        An attempt is also late once the time has come that `frozen_at` then gives for it. `look` is called
+        every `LOOK_S`, and ends the request by raising. Time for which this process is suspended does not
+        count against the timeout.
         """
-        request = _Request(self, endpoints, timeout_s, work_s=work_s, frozen_at=frozen_at)
+        request = _Request(self, endpoints, timeout_s, work_s=work_s, frozen_at=frozen_at, look_s=LOOK_S)
         ended: queue.SimpleQueue[tuple[Attempt, Future[T]]] = queue.SimpleQueue()
 
         def run(attempt: Attempt) -> None:
@@ -248,6 +252,7 @@ class Policy:
             request.admit()
             try:
                 while True:
+                    look()
                     if attempt := request.next_attempt():  # a daemon, so that a loser cannot delay the exit
                         threading.Thread(target=run, args=(attempt,), name="kinmul-http", daemon=True).start()
                     try:
@@ -273,7 +278,9 @@ class _Request:
         work_s: float = 0,
         silence_s: float = math.inf,
         frozen_at: Callable[[Attempt], float] = lambda _: math.inf,
+        look_s: float = math.inf,
     ) -> None:
+        """It waits at most `look_s` at a time, so a much longer gap shows that the process was stopped."""
         self.running: list[Attempt] = []
         self._policy, self._endpoints, self._timeout_s, self._work_s = policy, endpoints, timeout_s, work_s
         self._silence_s, self._frozen_at = silence_s, frozen_at
@@ -284,6 +291,7 @@ class _Request:
         self._errors: dict[str, str] = {}
         self._warn_at = self._heard_at + WARN_AFTER_S
         self._wake_at, self._stalled = math.inf, False
+        self._look_s, self._looked_at = look_s, math.inf
 
     def admit(self) -> None:
         """Time in the queue counts against the timeout only while no request at all was answered."""
@@ -291,10 +299,13 @@ class _Request:
 
     def next_attempt(self) -> Attempt | None:
         now, policy = time.monotonic(), self._policy
+        self._heard_at = max([self._heard_at, *(attempt.heard_at for attempt in self.running)])
+        if now > self._looked_at + 2 * self._look_s:  # as after Ctrl-Z, which is not the server's silence
+            self._heard_at = min(now, self._heard_at + now - self._looked_at - self._look_s)
+        self._looked_at = now
         self._stalled = now > self._wake_at + POLL_S and not self._stalled
         if self._stalled and self.running:  # it was this process that was late, so the answer may lie unread
             return None
-        self._heard_at = max([self._heard_at, *(attempt.heard_at for attempt in self.running)])
         if now > self._heard_at + self._timeout_s or not (self.running or self._ready_at):
             silence = f"no {policy.name} answered in {self._timeout_s:.3g} s ({self._summary()})"
             raise Unavailable(self._lack_of_workers() or silence)
@@ -352,7 +363,7 @@ class _Request:
             late_at = self.running[-1].late_from + self._work_s + self._late_after_s
             due = max(due, min(late_at, self._idle_at()))
         now = time.monotonic()
-        self._wake_at = max(now + POLL_S, min(due, self._heard_at + self._timeout_s))
+        self._wake_at = max(now + POLL_S, min(due, self._heard_at + self._timeout_s, now + self._look_s))
         return self._wake_at - now
 
     def ended(self, attempt: Attempt, error: BaseException | None) -> bool:

@@ -27,7 +27,7 @@ class Asked(RequestBody):
         default=False,
         description="Also gives `chunks` of a dense table whose job still runs. Their digests are not final.",
     )
-    download: Key | None = Field(default=None, description="As in a request for `urls`.")
+    download: Key | None = Field(default=None, description="It has no effect. Clients of 0.3.0 send it.")
 
 
 class Signed(ResponseBody):
@@ -44,7 +44,6 @@ class Listing(ResponseBody):
     bundles: list[Signed]
     parts: int  # in all those
     tiles: int  # that were found, with the empty ones
-    streams: int | None = None  # how many bundles a download may fetch at once; it asks again every 2 s
 
 
 def pack(parts: Mapping[int, bytes]) -> bytes:

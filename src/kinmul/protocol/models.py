@@ -86,7 +86,6 @@ ATTEMPT_HEADER = "Kinmul-Attempt"  # the same on all copies of one submission
 QUEUED_HEADER = "Kinmul-Queued"  # on a 503: the user's earlier requests are being served, so do not give up
 TIMELINE_PAGE = 20_000  # spans
 URL_LIFE_S = 900
-RENEW_STREAMS_S = 2.0
 
 STATUS: dict[str, int] = {
     "bad-input": 400,
@@ -376,16 +375,12 @@ class TileRequest(Chunks):
         default=False,
         description="It has no effect, since every tile has URLs at once.",
     )
-    download: Key | None = Field(
-        default=None,
-        description="Names a long download, the same in all its requests, so that it is given `streams`.",
-    )
+    download: Key | None = Field(default=None, description="It has no effect.")
 
 
 class Urls(ResponseBody):
     urls: list[list[str]]  # for each chunk, one URL for each gateway, or endpoint of the store
     authority: str = ""  # PEM text to trust for these URLs, where the operator's S3 has a CA of its own
-    streams: int | None = None  # how many tiles a download may fetch at once; it asks again every 2 s
 
 
 class BundleRequest(RequestBody):

@@ -1,7 +1,6 @@
 """Sends an upload's chunks to the gateways, by signed URLs and past those that are down or late."""
 
 import itertools
-import math
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -14,7 +13,7 @@ import httpx
 from kinmul.client.transport.service import ServiceConnection, address, translating
 from kinmul.data import chunks
 from kinmul.errors import Refused, Unavailable
-from kinmul.net.policy import Attempt, TryAgain, Unreachable
+from kinmul.net.policy import LOOK_S, MAX_BACKOFF_S, Attempt, TryAgain, Unreachable
 from kinmul.net.proof import GatewayGuard
 from kinmul.protocol import models, runs
 
@@ -38,6 +37,31 @@ class Part(NamedTuple):
     chunk: int
     data: chunks.Bytes  # which may be compressed
     digest: str
+
+
+class _Failures:
+    """Measures for how long the gateways have failed one request.
+
+    Sending the body again counts as progress, so the policy's own timeout would never end the request.
+    """
+
+    def __init__(self) -> None:
+        self.gateways: set[str] = set()  # that have failed it
+        self.seconds = 0.0  # since the first failure, without the time spent sending or suspended
+        self._awake_s, self._looked_at = 0.0, time.monotonic()  # since the latest failure
+
+    def look(self) -> None:
+        """Is called every `LOOK_S` while this process runs."""
+        before, self._looked_at = self._looked_at, time.monotonic()
+        self._awake_s += min(self._looked_at - before, 2 * LOOK_S)
+
+    def add(self, attempt: Attempt) -> None:
+        """The first seconds of sending do count, so that a body which always fails at its end is given up."""
+        sending_s = max(0, attempt.heard_at - attempt.began)
+        if self.gateways:
+            self.seconds += max(self._awake_s - sending_s, min(self._awake_s, MAX_BACKOFF_S))
+        self.gateways.add(attempt.endpoint)
+        self._awake_s = 0
 
 
 class Sender:
@@ -71,15 +95,18 @@ class Sender:
 
     def _put(self, first: Part, *further: Part) -> None:
         chunk, data, digest = first
-        connections, began, failing_since = self._service.connections, time.monotonic(), math.inf
+        connections, began, failures = self._service.connections, time.monotonic(), _Failures()
         # On a slow link or a busy store, every chunk takes long.
         timeout_s = self._service.timeout_s + 4 * connections.uploads.hedge_delay_s
         damaged, sent_before = 0, connections.uploaded_bytes
 
-        def send(attempt: Attempt) -> None:
-            nonlocal failing_since, damaged
+        def look() -> None:
             if self._is_closed:
                 raise InterruptedError
+            failures.look()
+
+        def send(attempt: Attempt) -> None:
+            nonlocal damaged
             batch = self._batch_of(chunk)
             at = next((at for at, each in enumerate(batch[0]) if address(each) == attempt.endpoint), 0)
             url, *more_urls = (batch[part.chunk % BATCH][at] for part in (first, *further))
@@ -110,9 +137,8 @@ class Sender:
             except TryAgain as error:
                 if isinstance(error, _Stale):
                     self._forget(chunk, batch)
-                # Sending the body again counts as progress, so the policy's own timeout would never end this.
-                failing_since = min(failing_since, attempt.began)
-                if time.monotonic() > failing_since + timeout_s:
+                failures.add(attempt)
+                if failures.seconds > timeout_s and failures.gateways >= set(gateways):
                     raise Unavailable(
                         f"no gateway took chunk {chunk:,} in {timeout_s:.0f} s ({error})"
                     ) from None
@@ -126,6 +152,7 @@ class Sender:
             send,
             timeout_s=timeout_s,
             frozen_at=connections.watching_gateways(signed),
+            look=look,
         )
         connections.uploaded_bytes += sum(len(part.data) for part in (first, *further))
         seconds = time.monotonic() - began

@@ -5,12 +5,12 @@ import shutil
 import threading
 from collections import Counter
 from collections.abc import Callable, Collection, Generator, Iterable, Iterator, Mapping, Sequence
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import Any, NamedTuple, Protocol, TypeVar
 
-from kinmul.client.export.fetching import NotingDownload
 from kinmul.client.export.seals import Seals
+from kinmul.client.tiles.download import Download
 from kinmul.client.tiles.stored import THREADED_TILE_BYTES
 from kinmul.client.tiles.tiling import Bands, Tiling
 from kinmul.client.transport.transfer import Progress
@@ -22,7 +22,6 @@ AHEAD_TILES = 96  # that are fetched before the draft looks again for whole band
 
 T = TypeVar("T")
 Steps = Generator[None, None, None]  # each ends once a tile has been dealt with
-Fetch = Callable[[Sequence[int]], Iterator[tuple[int, bytes]]]
 
 
 class Writer(Protocol):
@@ -57,50 +56,54 @@ class _Tile(NamedTuple):
 
 
 class _Waiting:
-    """Keeps tiles until their band of rows is written: those that came early, and mirrored ones of A·Aᵀ."""
+    """Keeps tiles until their band of rows is written: those that came early, and mirrored ones of A·Aᵀ.
 
-    def __init__(self, folder: Path) -> None:
+    It is only a cache. A tile that it cannot keep, or has lost, is fetched again.
+    """
+
+    def __init__(self, folder: Path, *, has_room: bool) -> None:
         self._folder, self._lock, self._bytes = folder, threading.Lock(), 0
+        self.has_room = has_room  # on the disk, beside the draft
         self.tiles: dict[int, _Tile] = {}  # those in files are without their data
 
     def add(self, number: int, tile: _Tile) -> None:
         with self._lock:
-            if self._bytes + len(tile.data) > WAITING_BYTES:
-                (self._folder / str(number)).write_bytes(tile.data)
-                tile = tile._replace(data=b"")
-            self.tiles[number] = tile
-            self._bytes += len(tile.data)
+            if self._bytes + len(tile.data) <= WAITING_BYTES:
+                self.tiles[number] = tile
+                self._bytes += len(tile.data)
+            elif self.has_room:
+                try:
+                    (self._folder / str(number)).write_bytes(tile.data)
+                    self.tiles[number] = tile._replace(data=b"")
+                except OSError:  # such as a quota that has room only for the table
+                    (self._folder / str(number)).unlink(missing_ok=True)
+                    self.has_room = False
 
     def take(self, number: int) -> _Tile:
         with self._lock:
-            if number not in self.tiles:
-                return _Tile(b"", "")
-            tile = self.tiles.pop(number)
+            tile = self.tiles.pop(number, _Tile(b"", ""))
             self._bytes -= len(tile.data)
-            if not tile.data:
-                tile = tile._replace(data=(self._folder / str(number)).read_bytes())
-                (self._folder / str(number)).unlink()
+            if tile.digest and not tile.data:
+                with suppress(FileNotFoundError):  # a scratch folder may be cleaned during a job
+                    tile = tile._replace(data=(self._folder / str(number)).read_bytes())
+                    (self._folder / str(number)).unlink()
             return tile
-
-    def clear(self) -> None:
-        """Drops all tiles, and also a file that was only partly written."""
-        with self._lock:
-            self.tiles, self._bytes = {}, 0
-            for file in self._folder.glob("[0-9]*"):
-                file.unlink()
 
 
 class Blocks:
     def __init__(self, tiling: Tiling, writer: Writer, draft: Path) -> None:
-        self.tiling, self.writer, self._waiting = tiling, writer, _Waiting(draft.parent)
+        self.tiling, self.writer = tiling, writer
         self._seals = writer.seals
         self._tile_at = {place: tiling.locate(place)[0] for place in tiling.bands}  # row by row
         self._tiles = len(set(self._tile_at.values()))
         self._held: dict[Bands, str] = {}  # the digest of the tile at each place that is filled
         # The earlier draft may have been of another, larger table.
         self._unexamined = self._seals.earlier.keys() & self._tile_at.keys()
-        # Stored tiles take about a third of the bytes that a running job's outline states.
-        self._fetches_ahead = shutil.disk_usage(draft.parent).free > tiling.outline.size_bytes // 2
+        # Stored tiles take about a third of the bytes that a running job's outline states, and at most
+        # half of a done job's wait at once.
+        has_room = shutil.disk_usage(draft.parent).free > tiling.outline.size_bytes // 2
+        self._waiting = _Waiting(draft.parent, has_room=has_room)
+        self._postponed: set[int] = set()  # tiles that did not come when they were asked for early
         tile_bytes = 4 * math.prod(tiling.tile_shape)
         self._threads = min(MOST_THREADS, threads_for(0)) if tile_bytes >= THREADED_TILE_BYTES else 0
 
@@ -113,12 +116,13 @@ class Blocks:
         empty = [place for place in self._tile_at if place not in self._held]
         if available is None:
             return empty
+        available = set(available) - self._postponed
         if self.writer.takes_whole_bands:
             unready = {place[0] for place in empty if self._tile_at[place] not in available}
             return [place for place in empty if place[0] not in unready]
         return [place for place in empty if self._tile_at[place] in available]
 
-    def drop_changed(self, download: NotingDownload) -> None:
+    def drop_changed(self, download: Download) -> None:
         """Forgets each block whose tile has another digest now, as it may after being computed again."""
         final = download.digests(sorted({*self._numbers(self._held), *self._waiting.tiles}))
         self._held = {place: own for place, own in self._held.items() if own == final[self._tile_at[place]]}
@@ -127,8 +131,8 @@ class Blocks:
         ]:
             self._waiting.take(number)
 
-    def fill(self, places: Sequence[Bands], download: NotingDownload, fetch: Fetch) -> Steps:
-        """Fills these places. `fetch` reads tiles through that download."""
+    def fill(self, places: Sequence[Bands], download: Download) -> Steps:
+        """Fills these places, except those whose tile did not come early, or could not wait for its band."""
 
         def put(arrived: tuple[_Tile, Sequence[Bands]]) -> Sequence[Bands]:
             tile, own = arrived
@@ -140,27 +144,30 @@ class Blocks:
 
         yield from self._recover([place for place in places if place in self._unexamined], download)
         empty = [place for place in places if place not in self._held]
-        yield from self._each(put, self._arriving(empty, fetch, download.listed), empty)
+        yield from self._each(put, self._arriving(empty, download), empty)
 
-    def fetch_ahead(self, available: Collection[int], download: NotingDownload, fetch: Fetch) -> Steps:
+    def fetch_ahead(self, available: Collection[int], download: Download) -> Steps:
         """Fetches some tiles whose band of rows is not whole yet, and keeps them until it is.
 
         A short job on many workers has no whole band until it has almost ended, and the link would be idle.
         """
-        known = {*self._numbers(self._unexamined), *self._waiting.tiles}
+        known = {*self._numbers(self._unexamined), *self._waiting.tiles, *self._postponed}
         wanted = dict.fromkeys(self._tile_at[place] for place in self.lacking())
         numbers = [number for number in wanted if number in available and number not in known]
-        for number, data in fetch(numbers[:AHEAD_TILES] if self._fetches_ahead else []):
-            try:
-                if data:
-                    self._waiting.add(number, _Tile(data, download.listed[number]))
-            except OSError:  # such as a quota that has room only for the table
-                self._fetches_ahead = False
-                self._waiting.clear()
+        for number, tile in self._fetch(numbers[:AHEAD_TILES] if self._waiting.has_room else [], download):
+            if tile.data:
+                self._waiting.add(number, tile)
+            if not self._waiting.has_room:
                 return
             yield
 
-    def _recover(self, places: Sequence[Bands], download: NotingDownload) -> Steps:
+    def _fetch(self, numbers: Sequence[int], download: Download) -> Iterator[tuple[int, _Tile]]:
+        for number, data in download.tiles(numbers):
+            if not data:
+                self._postponed.add(number)
+            yield number, _Tile(data, download.listed[number])
+
+    def _recover(self, places: Sequence[Bands], download: Download) -> Steps:
         """Keeps those of an earlier command's blocks that are right."""
         digests = download.digests(self._numbers(places))
 
@@ -192,19 +199,19 @@ class Blocks:
                 yield
 
     def _arriving(
-        self, places: Sequence[Bands], fetch: Fetch, listed: Mapping[int, str]
+        self, places: Sequence[Bands], download: Download
     ) -> Iterator[tuple[_Tile, Sequence[Bands]]]:
         """Yields each tile with its places. For whole bands, a tile with two places is yielded for each."""
         by_tile = self.tiling.places(places)
         unfetched = {number for number in by_tile if number not in self._waiting.tiles}
-        fetched, served = fetch([number for number in by_tile if number in unfetched]), set(self._held)
+        fetched = self._fetch([number for number in by_tile if number in unfetched], download)
+        served = set(self._held)
         for own in [[place] for place in places] if self.writer.takes_whole_bands else by_tile.values():
             number = self._tile_at[own[0]]
             if number in unfetched:
                 unfetched.remove(number)
-                came, data = next(fetched)
+                came, tile = next(fetched)
                 assert came == number
-                tile = _Tile(data, listed[number])
             else:
                 tile = self._waiting.take(number)
             served.update(own)

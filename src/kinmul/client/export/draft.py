@@ -5,11 +5,11 @@ that was fetched earlier is known by the digest that it was checked against. A b
 command has left is read again, and must match its seal (`seals.py`). So nothing rests on what was synced.
 """
 
+import logging
 import math
-import secrets
 import time
 from collections.abc import Iterator, Sequence
-from contextlib import closing, contextmanager, suppress
+from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -17,18 +17,20 @@ import numpy as np
 
 from kinmul.client.export.blocks import Blocks, Steps
 from kinmul.client.export.destinations import check_destination, sidecar, together
-from kinmul.client.export.fetching import EarlyDownload, NotingDownload
 from kinmul.client.export.npy import NpyWriter
 from kinmul.client.export.zarr_folder import ZarrWriter
+from kinmul.client.tiles.download import Download, OutOfTime
 from kinmul.client.tiles.tiled import TiledMatrix
 from kinmul.client.tiles.tiling import Tiling
 from kinmul.client.transport.service import ServiceConnection
 from kinmul.client.transport.transfer import Progress
-from kinmul.errors import KinmulError
+from kinmul.errors import Refused, Unavailable
 from kinmul.protocol import models
 from kinmul.protocol.outcomes import Committed
 
 Table = TiledMatrix[np.int32]
+
+log = logging.getLogger(__name__)
 
 
 def attributes(table: Table) -> dict[str, Any]:
@@ -49,11 +51,10 @@ def drafting(service: ServiceConnection, path: Path) -> Iterator["Draft"]:
 class Draft:
     def __init__(self, service: ServiceConnection, path: Path, files: Sequence[Path]) -> None:
         self._service, self._path, self._files = service, path, files
-        self._name = secrets.token_hex(8)  # all its reads are one download, with one share of the store
         self._blocks: Blocks | None = None
         self._committed: set[int] = set()
-        self._postponed: set[int] = set()  # tiles that did not come when they were asked for early
         self._round: Steps | None = None  # the early fetch that is under way
+        self._deadline = math.inf  # of that fetch
         self.is_complete = False
 
     def offer(self, committed: Committed) -> None:
@@ -61,15 +62,18 @@ class Draft:
         self._open(committed.outline)
         self._committed = set(committed.tiles)
 
-    def advance(self, seconds: float, progress: Progress | None) -> bool:
-        """Fetches committed tiles for about so long. Returns whether it was stopped with some under way."""
+    def advance(self, seconds: float, progress: Progress | None, deadline: float = math.inf) -> bool:
+        """Fetches committed tiles for about so long. Returns whether it was stopped with some under way.
+
+        It waits for a late tile beyond those seconds, but not beyond the deadline.
+        """
         if not (blocks := self._blocks):
             return False
-        deadline = time.monotonic() + seconds
+        stop_at, self._deadline = time.monotonic() + seconds, deadline
         self._round = self._round or self._fetch_early(blocks)
         for _ in self._round:
             blocks.show(progress)
-            if time.monotonic() > deadline:
+            if time.monotonic() > stop_at:
                 return True
         self._round = None
         return False
@@ -80,15 +84,12 @@ class Draft:
             self.advance(math.inf, progress)
         check_destination(self._path)  # again, since the job may have taken hours
         blocks = self._open(table.outline)
-        download = NotingDownload(self._service, table.outline, self._name)
-        blocks.drop_changed(download)
-        places = blocks.lacking()
-        with closing(
-            blocks.fill(places, download, lambda numbers: table._stored(numbers, download))
-        ) as steps:
-            for _ in steps:
-                blocks.show(progress)
-        assert not blocks.lacking()
+        blocks.drop_changed(Download(self._service, table.outline))
+        while places := blocks.lacking():  # a second time if mirrored tiles had no room to wait in
+            download = Download(self._service, table.outline)
+            with closing(download), closing(blocks.fill(places, download)) as steps:
+                for _ in steps:
+                    blocks.show(progress)
         blocks.show(progress)
         blocks.writer.finish(attributes(table))
         self.is_complete = True
@@ -110,20 +111,24 @@ class Draft:
         return self._blocks
 
     def _fetch_early(self, blocks: Blocks) -> Steps:
-        """Fills the draft with the checked tiles of a running job.
+        """Fills the draft with the checked tiles of a running job. What is out of reach is left for later."""
 
-        Whatever the service refuses or fails at is left for later. The job's report tells of the cause.
-        """
-        download = EarlyDownload(self._service, blocks.tiling.outline, self._name)
+        def is_late() -> bool:
+            return time.monotonic() > self._deadline
 
-        def fetch(numbers: Sequence[int]) -> Iterator[tuple[int, bytes]]:
-            for number, data in download.tiles(numbers):
-                if not data:
-                    self._postponed.add(number)
-                yield number, data
-
-        places = blocks.lacking(self._committed - self._postponed)
-        with suppress(KinmulError):
-            yield from blocks.fill(places, download, fetch)
-            if not places:
-                yield from blocks.fetch_ahead(self._committed - self._postponed, download, fetch)
+        places = blocks.lacking(self._committed)
+        download = Download(self._service, blocks.tiling.outline, early=True, is_late=is_late)
+        try:
+            yield from (
+                blocks.fill(places, download) if places else blocks.fetch_ahead(self._committed, download)
+            )
+        except OutOfTime:
+            pass  # the caller looks whether the job has ended meanwhile, and raises if it has not
+        except (Unavailable, Refused) as error:
+            # A job refuses tiles that it had listed if it has since failed, or lost them.
+            if isinstance(error, Refused) and error.reason != "bad-input":
+                raise
+            log.warning("some tiles were not fetched while their job ran: %s", error)
+            self._committed = set()  # until the job lists more
+        finally:
+            download.close()

@@ -18,6 +18,8 @@ from typing import BinaryIO
 from kinmul.errors import Corrupt, JobFailed, Refused
 
 _LOCK = "kinmul.lock"  # it marks a folder as kinmul's to remove, and holds the name of the command's machine
+_OPEN_FILES = 1024  # 100 matrices hold 400 locks and 200 files at once, and macOS starts with 256
+_MOVED_BYTES = 16 << 20  # at a time
 
 
 @contextmanager
@@ -28,6 +30,7 @@ def draft_of(path: Path, *, resumes: bool = False) -> Iterator[Path]:
     its own. Nothing in them can be trusted. After an interruption or an outage, they are left for the next
     command.
     """
+    _allow_open_files()
     folder = Path(tempfile.mkdtemp(prefix=f"{path.name}.partial-", dir=path.parent))
     draft, keeps = folder / f"draft{path.suffix}", False
     try:
@@ -51,6 +54,19 @@ def draft_of(path: Path, *, resumes: bool = False) -> Iterator[Path]:
             shutil.rmtree(folder, ignore_errors=True)
 
 
+def _allow_open_files() -> None:
+    """Raises the process's soft limit to `_OPEN_FILES`, if it is lower and may be raised."""
+    with suppress(ImportError):
+        import resource
+
+        if sys.platform != "win32":  # which mypy needs to be told
+            soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+            if 0 <= soft < _OPEN_FILES:  # no limit is -1 on Linux
+                resource.setrlimit(
+                    resource.RLIMIT_NOFILE, (hard if 0 <= hard < _OPEN_FILES else _OPEN_FILES, hard)
+                )
+
+
 def _may_pass(error: BaseException) -> bool:
     """Whether the same command may simply be run again, as after Ctrl-C or an outage."""
     return isinstance(error, TimeoutError) or not isinstance(error, Refused | JobFailed | Corrupt | OSError)
@@ -72,17 +88,28 @@ def _clear_away(other: Path, draft: Path, resumes: bool) -> None:
     except OSError:  # it is no such folder, or another command was quicker
         return
     if resumes and not draft.exists():
-        for found in [each for each in taken.glob(f"{draft.name}*") if not each.is_symlink()]:
-            own = draft.with_name(found.name)
-            if is_local:
-                found.replace(own)
-            elif (
-                found.is_dir()
-            ):  # on some network filesystems a lock binds one machine, so it may still write
-                shutil.copytree(found, own)
-            else:
-                shutil.copyfile(found, own)
+        # The seals come first, so that an interruption keeps the part of the draft that has been moved.
+        for found in sorted(taken.glob(f"{draft.name}*"), reverse=True):
+            if not found.is_symlink():
+                (os.replace if is_local else _move_bytes)(found, draft.with_name(found.name))
     shutil.rmtree(taken, ignore_errors=True)
+
+
+def _move_bytes(source: Path | str, target: Path | str) -> None:
+    """Moves a file or folder into new files, and needs no more room than it has.
+
+    On some network filesystems a lock binds one machine, so another's command may still write the old files.
+    """
+    if os.path.isdir(source):
+        shutil.copytree(source, target, symlinks=True, copy_function=_move_bytes)
+        return
+    with open(source, "r+b", buffering=0) as old, open(target, "wb") as new:
+        for start in reversed(range(0, os.path.getsize(source), _MOVED_BYTES)):
+            old.seek(start)
+            part = old.read(_MOVED_BYTES)
+            old.truncate(start)
+            new.seek(start)
+            new.write(part)
 
 
 @contextmanager

@@ -7,6 +7,7 @@ synced, since a seal that is lost, damaged or ahead of its block only has a tile
 """
 
 import re
+from contextlib import suppress
 from pathlib import Path
 
 from kinmul.client.tiles.tiling import Bands, Tiling
@@ -26,7 +27,8 @@ class Seals:
         self.earlier = {(int(row), int(column)): seal.decode() for row, column, seal in lines}  # the latest
 
     def add(self, place: Bands, tile_digest: str, block_hash: str) -> None:
-        self._file.write(f"\n{place[0]} {place[1]} {self._seal(place, tile_digest, block_hash)}".encode())
+        with suppress(OSError):  # waiting tiles may have filled the disk for a moment
+            self._file.write(f"\n{place[0]} {place[1]} {self._seal(place, tile_digest, block_hash)}".encode())
 
     def had(self, place: Bands, tile_digest: str, block_hash: str) -> bool:
         """Whether an earlier command made this block of this tile."""

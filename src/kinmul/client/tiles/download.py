@@ -1,10 +1,9 @@
-"""Fetches a done job's tiles in bundles, and checks all bytes against a coordinator's digests."""
+"""Fetches a job's tiles in bundles, and checks all bytes against a coordinator's digests."""
 
 import contextlib
 import math
-import secrets
-import time
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
+from functools import partial
 from itertools import chain
 
 from kinmul.client.tiles import manifests
@@ -24,28 +23,49 @@ LOOK_S = 2.0
 Brought = list[tuple[int, bytes | None]]  # each part's number, and its bytes if they came and are sound
 
 
+class OutOfTime(Exception):
+    """The deadline of a read has passed."""
+
+
 class Download:
-    """One read of a result. It asks a coordinator afresh, which decides whether the user may still read."""
+    """One read of a result. It asks a coordinator afresh, which decides whether the user may still read.
 
-    def __init__(self, service: ServiceConnection, outline: models.Outline, name: str | None = None) -> None:
-        """Reads that are given one `name` count as one download."""
+    When its `tiles` or `segments` end, for whatever reason, so do all its requests.
+    """
+
+    def __init__(
+        self,
+        service: ServiceConnection,
+        outline: models.Outline,
+        *,
+        early: bool = False,
+        is_late: Callable[[], bool] = lambda: False,
+    ) -> None:
+        """An `early` read is of a running job. Its tiles are checked, but the done job may list others.
+        A tile that its bundle does not bring then comes without bytes.
+
+        The read raises `OutOfTime` soon after `is_late` has become true.
+        """
         self._service, self._outline, self._job = service, outline, outline.job
-        self._name = name or secrets.token_hex(8)
-        self._is_long = False  # if so, it tells its name and keeps to its share of the store
-        self._transfer, self._renew_at = Transfer(service, f"/jobs/{self._job}/urls"), math.inf
+        self._is_early, self._is_late, self._is_closed = early, is_late, False
+        self._call = partial(service.call, look=self._look)
+        self._transfer = Transfer(service, f"/jobs/{self._job}/urls", self._look)
+        self.listed: dict[int, str] = {}  # the digest that each tile of `tiles` was checked against
 
-    def tiles(self, numbers: Sequence[int]) -> Iterator[tuple[int, bytes]]:
+    def close(self) -> None:
+        self._is_closed = True
+
+    def tiles(self, numbers: Sequence[int]) -> Generator[tuple[int, bytes], None, None]:
         """Each of these that is not empty, with its stored bytes, in this order."""
         step = self._listed_at_once(manifests.tile_count(self._outline), bundles.MOST_TILES)
-        self._is_long = len(numbers) > transfer.STREAMS
         batches = (list(numbers[start : start + step]) for start in range(0, len(numbers), step))
-        return self._tiles_of(chain.from_iterable(self._list_tiles(each).bundles for each in batches))
+        with contextlib.closing(self):
+            yield from self._tiles_of(chain.from_iterable(self._list_tiles(each).bundles for each in batches))
 
     def segments(self, progress: Progress | None = None) -> Iterator[list[bytes]]:
         """All of the result's bytes, a few megabytes at a time. Each item is some tiles, end to end."""
         count, total = math.prod(self._outline.grid), manifests.tile_count(self._outline)
         step, found, done = self._listed_at_once(count, bundles.MOST_SPAN), [0], 0
-        self._is_long = self._outline.size_bytes > STREAMS * bundles.BUNDLE_BYTES
 
         def listed(start: int) -> list[bundles.Signed]:
             listing = self._list(bundles.Asked(start=start, stop=min(start + step, count)))
@@ -53,16 +73,19 @@ class Download:
             return listing.bundles
 
         spans = in_order(listed, range(0, count, step), 2 if step == bundles.MOST_SPAN else 0, wait=False)
-        for brought in self._bring_all(chain.from_iterable(spans)):
-            yield (whole := [data for _, data in brought if data])
-            done += sum(map(len, whole))
-            for first in (number for number, data in brought if not data):
-                listing = self._list(bundles.Asked(start=first, stop=first + 1, by_tile=True))
-                for _, data in self._tiles_of(listing.bundles):
-                    done += len(data)
-                    yield [data]
-            if progress:
-                progress(min(total - 1, total * done // max(1, self._outline.size_bytes)), total)
+        with contextlib.closing(self):
+            for brought in in_order(
+                self._bring, chain.from_iterable(spans), STREAMS, wait=False, ahead=AHEAD
+            ):
+                yield (whole := [data for _, data in brought if data])
+                done += sum(map(len, whole))
+                for first in (number for number, data in brought if not data):
+                    listing = self._list(bundles.Asked(start=first, stop=first + 1, by_tile=True))
+                    for _, data in self._tiles_of(listing.bundles):
+                        done += len(data)
+                        yield [data]
+                if progress:
+                    progress(min(total - 1, total * done // max(1, self._outline.size_bytes)), total)
         if sum(found) != total:
             raise manifests.faulty(self._job, LACKS_TILES)
         if progress:
@@ -78,22 +101,23 @@ class Download:
     def _listed_at_once(self, count: int, most: int) -> int:
         return max(STREAMS, min(most, count * LISTED_BYTES // max(1, self._outline.size_bytes)))
 
+    def _look(self) -> None:
+        if self._is_closed:
+            raise InterruptedError(f"the read of job {self._job} has ended")
+        if self._is_late():
+            raise OutOfTime
+
     def _list_tiles(self, numbers: list[int]) -> bundles.Listing:
         try:
-            return self._list(bundles.Asked(chunks=numbers))
+            return self._list(bundles.Asked(chunks=numbers, early=self._is_early))
         except Refused as refusal:
-            if refusal.reason == "bad-input":  # it has no such tile, and this says whether it should
-                manifests.fetch_whole(self._service, self._job)
+            if refusal.reason == "bad-input" and not self._is_early:
+                manifests.fetch_whole(self._service, self._job)  # which says whether it should have the tile
             raise
 
     def _list(self, asked: bundles.Asked) -> bundles.Listing:
-        path = f"/jobs/{self._job}/bundle-urls"
-        named = asked.model_copy(update={"download": self._name if self._is_long else None})
         for _ in range(READS):
-            listing = self._service.call(bundles.Listing, "POST", path, named)
-            if listing.streams:
-                self._transfer.streams.set_limit(listing.streams)
-                self._renew_at = time.monotonic() + models.RENEW_STREAMS_S
+            listing = self._call(bundles.Listing, "POST", f"/jobs/{self._job}/bundle-urls", asked)
             if self._is_sound(listing, asked):
                 return listing
         raise manifests.faulty(self._job, LACKS_TILES)
@@ -109,18 +133,13 @@ class Download:
 
     def _tiles_of(self, signed: Iterable[bundles.Signed]) -> Iterator[tuple[int, bytes]]:
         def complete(bundle: bundles.Signed) -> list[tuple[int, bytes]]:
+            self.listed.update(_parts(bundle))
             parts = zip(self._bring(bundle), bundle.digests, strict=True)
             return [(number, data or self._alone(number, digest)) for (number, data), digest in parts]
 
         return chain.from_iterable(in_order(complete, signed, STREAMS, wait=False, ahead=AHEAD))
 
-    def _bring_all(self, signed: Iterable[bundles.Signed]) -> Iterator[Brought]:
-        return in_order(self._bring, signed, STREAMS, wait=False, ahead=AHEAD)
-
     def _bring(self, bundle: bundles.Signed) -> Brought:
-        if time.monotonic() > self._renew_at:
-            self._renew_at = math.inf
-            self._list(bundles.Asked())  # only to renew this download's share
         came = bundles.unpack(self._transfer.bundle(bundle.urls)) if bundle.urls else {}
         return [
             (number, came[number] if transfer.intact(came.get(number, b""), digest) else None)
@@ -129,6 +148,8 @@ class Download:
 
     def _alone(self, number: int, digest: str) -> bytes:
         """A tile that its bundle did not bring. The service is told if it cannot be read."""
+        if self._is_early:
+            return b""
         job = self._job
         for _ in range(READS):
             try:
@@ -136,7 +157,7 @@ class Download:
             except Unreadable as fault:
                 trouble = f"tile {number} of job {job}'s table {fault}"
             report = models.CorruptChunk(chunk=number)
-            verdict = self._service.call(models.Verdict, "POST", f"/jobs/{job}/corrupt", report, work_s=8)
+            verdict = self._call(models.Verdict, "POST", f"/jobs/{job}/corrupt", report, work_s=8)
             if verdict.outcome != "intact":
                 raise Corrupt(f"{trouble}; {verdict.message}")
             # A repair by another version of the compressor gives the same entries under a new digest.
@@ -160,7 +181,7 @@ class Download:
 
     def _report(self) -> models.JobInfo | None:
         with contextlib.suppress(Unavailable):
-            return self._service.call(models.JobInfo, "GET", f"/jobs/{self._job}", timeout_s=LOOK_S)
+            return self._call(models.JobInfo, "GET", f"/jobs/{self._job}", timeout_s=LOOK_S)
         return None
 
 

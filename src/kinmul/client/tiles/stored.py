@@ -289,11 +289,9 @@ class StoredResult(Described):
             yield segment
         self._small_answer = kept
 
-    def _stored(
-        self, numbers: Sequence[int], download: Download | None = None
-    ) -> Iterator[tuple[int, bytes]]:
+    def _stored(self, numbers: Sequence[int]) -> Iterator[tuple[int, bytes]]:
         asked = iter(numbers)
-        for number, data in (download or self._download()).tiles(numbers):
+        for number, data in self._download().tiles(numbers):
             yield from ((empty, EMPTY_TILE) for empty in iter(asked.__next__, number))
             yield number, data
         yield from ((empty, EMPTY_TILE) for empty in asked)

@@ -176,8 +176,9 @@ class ServiceConnection:
         headers: Mapping[str, str] | None = None,
         work_s: float = 0,
         timeout_s: float = math.inf,
+        look: Callable[[], None] = lambda: None,
     ) -> T:
-        """`work_s` is how long a healthy coordinator may take over this call."""
+        """`work_s` is how long a healthy coordinator may take over this call. `look` is the policy's."""
         options: dict[str, Any] = {
             "content": body and body.model_dump_json(exclude_defaults=True),
             "params": {name: value for name, value in (query or {}).items() if value is not None},
@@ -212,7 +213,9 @@ class ServiceConnection:
         if "wait" not in options["params"]:
             lookout.note_activity()
         frozen_at = partial(lookout.frozen_at, self._probes)
-        return calls.call_blocking(self._urls, send, timeout_s=timeout_s, work_s=work_s, frozen_at=frozen_at)
+        return calls.call_blocking(
+            self._urls, send, timeout_s=timeout_s, work_s=work_s, frozen_at=frozen_at, look=look
+        )
 
     def _request(
         self, method: str, url: str, path: str, options: dict[str, Any], possible: set[str]

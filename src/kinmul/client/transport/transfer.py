@@ -3,7 +3,6 @@
 import contextlib
 import itertools
 import logging
-import threading
 import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -62,35 +61,6 @@ def intact(data: bytes, digest: str) -> bool:
     return chunks.digest(data) == digest
 
 
-class Streams:
-    """A limit on the requests under way, which may change.
-
-    They start in the order in which they came, since their results are wanted in that order.
-    """
-
-    def __init__(self) -> None:
-        self.limit = STREAMS
-        self._came = self._ended = 0
-        self._changed = threading.Condition()
-
-    def set_limit(self, limit: int) -> None:
-        with self._changed:
-            self.limit = limit
-            self._changed.notify_all()
-
-    @contextlib.contextmanager
-    def one(self) -> Iterator[None]:
-        with self._changed:
-            self._came = number = self._came + 1
-            self._changed.wait_for(lambda: number <= self._ended + self.limit)
-        try:
-            yield
-        finally:
-            with self._changed:
-                self._ended += 1
-                self._changed.notify_all()
-
-
 class _Standing(NamedTuple):
     time: float
     own: int  # the bytes that an attempt has received
@@ -131,9 +101,12 @@ class Race:
 class Transfer:
     """Fetches from the gateways. `path` signs the URLs of a single tile."""
 
-    def __init__(self, service: ServiceConnection, path: str) -> None:
-        self._service, self._path = service, path
-        self.streams, self._bundles = Streams(), itertools.count()
+    def __init__(
+        self, service: ServiceConnection, path: str, look: Callable[[], None] = lambda: None
+    ) -> None:
+        """Each request calls `look` a few times a second, and ends if that raises."""
+        self._service, self._path, self._look = service, path, look
+        self._bundles = itertools.count()
 
     def get(self, chunk: int, digest: str, *, signings: int = 1) -> bytes:
         """One tile's bytes, which have this digest, or else `Unreadable`."""
@@ -156,11 +129,14 @@ class Transfer:
                 raise Unreadable("fails its hash")
             return body
 
-        signed = self._service.call(models.Urls, "POST", self._path, models.TileRequest(chunks=[chunk]))
+        asked = models.TileRequest(chunks=[chunk])
+        signed = self._service.call(models.Urls, "POST", self._path, asked, look=self._look)
         try:
             return self._request(signed.urls[0], judge, signed.authority)
         except _Expired:
-            time.sleep(2 ** (signings - 1) - 1)  # a coordinator's clock may be behind the gateway's
+            for _ in range(2 ** (signings - 1) - 1):  # a coordinator's clock may be behind the gateway's
+                self._look()
+                time.sleep(1)
             return self.get(chunk, digest, signings=signings + 1)
 
     def bundle(self, urls: list[str]) -> bytes:
@@ -192,13 +168,13 @@ class Transfer:
                 raise
 
         # Each is listed twice, since a second attempt may reach another server behind the endpoint.
-        with self.streams.one():
-            return connections.chunks.call_blocking(
-                2 * [*map(address, urls)],
-                send,
-                timeout_s=timeout_s,
-                frozen_at=connections.watching_gateways(urls),
-            )
+        return connections.chunks.call_blocking(
+            2 * [*map(address, urls)],
+            send,
+            timeout_s=timeout_s,
+            frozen_at=connections.watching_gateways(urls),
+            look=self._look,
+        )
 
 
 def _exchange(

@@ -2,7 +2,6 @@
 
 import gzip
 import math
-import time
 from collections.abc import Iterable, Iterator
 from functools import partial
 from itertools import chain
@@ -30,7 +29,7 @@ TILE_ENTRY_BYTES = 75  # a tile's number and digest in the manifest
 SHORT_BYTES = 8 << 10  # a manifest that takes less time to send than to compress
 FEW_PACKED_IDS_BYTES = 256 << 10
 FEW_PARTS = 64  # are bundled in less time than it takes to wake a thread
-TILES_PER_BUNDLE = 3  # of a dense table, each of which is a request to the store
+DOWNLOAD_TILES = 16  # a request for so many is part of a download, during which the archive may rest
 FEW_SAMPLES = 10_000  # whose IDs go with a job's report, and so need none of the user's turns
 JUST_FINISHED = "it has only just finished; ask again"
 _NOTHING = bundles.Asked()
@@ -90,8 +89,7 @@ async def table_urls(
     """Returns signed URLs to GET tiles from. Check each tile against its digest in the manifest."""
     placed = await locate_tiles(service, user.name, job_id, asked.chunks)
     paths = [signing.tile_path(placed[tile].table_id, placed[tile].tile, tile) for tile in asked.chunks]
-    urls = service.gateways.urls(paths, user.name, request.url.hostname)
-    return models.Urls(urls=urls, streams=_streams(service, user.name, job_id, asked.download))
+    return models.Urls(urls=service.gateways.urls(paths, user.name, request.url.hostname))
 
 
 @router.post("/bundle-urls", response_model=bundles.Listing)
@@ -117,8 +115,8 @@ async def bundle_urls(
     else:
         raise await _why_not(service, user.name, job_id, JUST_FINISHED)
     listing = cut() if parts <= FEW_PARTS else await service.aside(cut)
-    share = _streams(service, user.name, job_id, asked.download)
-    listing = listing.model_copy(update={"streams": share and max(1, share // TILES_PER_BUNDLE)})
+    if len(asked.chunks) >= DOWNLOAD_TILES:
+        service.runner.archiver.note_reader(job_id)
     return Response(listing.model_dump_json(), media_type="application/json")
 
 
@@ -165,14 +163,6 @@ async def labelled_side(service: Service, table: TableRecord) -> str | None:
 def prepare_for_manifest(service: Service, tiles: int) -> None:
     """A table of many tiles has many sample IDs."""
     service.offload.prepare(TILE_ENTRY_BYTES * tiles, manifests.head)
-
-
-def _streams(service: Service, user: str, job_id: str, download: str | None) -> int | None:
-    if not download:
-        return None
-    service.runner.archiver.note_reader(job_id)
-    uploading = service.runner.archiver.is_anyone_uploading
-    return service.runner.readers.streams_for(user, download, time.monotonic(), yielding=uploading)
 
 
 def _sliced(parts: Iterable[bytes]) -> Iterator[bytes]:

@@ -107,10 +107,6 @@ class Archiver:
         steps = self._follow_ledger, self._keep_planning, self._look_for_uploads, self._release, self._spread
         await asyncio.gather(*map(keep_doing, (*steps, self._pass_late_holders)))
 
-    @property
-    def is_anyone_uploading(self) -> bool:
-        return self._backlog.yielding
-
     def wake(self) -> None:
         self._woken.set()
 

@@ -20,7 +20,7 @@ LEASE_S = 3
 # A table's first bytes are archived at once. They cost little, and show early whether the store takes them.
 RESTS_BEYOND_BYTES = 64 * MIB
 BEFORE_READING_S = 2.0  # from a job's end, within which its reader has usually begun
-READING_S = 4.0  # from a download's last request for URLs. It renews its share of the streams twice as often
+READING_S = 4.0  # from a download's last request for URLs. One of 64 MB/s or more asks again within that
 
 
 class UnarchivedTile(msgspec.Struct, frozen=True):
