@@ -9,7 +9,6 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | --- | --- | --- |
 | N1081 | [If the ledger has outgrown its memory, a block that goes blank is noticed only after some minutes](N1081-a-block-goes-blank-under-the-running-ledger.md) | a testing model |
 | R2621 | [Mixed traffic on one-core workers takes about twice as long as in 0.2.0](R2621-mixed-traffic-is-slower-than-in-0-2-0.md) | a run on 600 workers |
-| R2620 | [Small downloads can throttle a large one, long after they have ended](R2620-small-downloads-throttle-a-large-one.md) | a run on 96 machines |
 | N2693 | [A matrix's frequencies and weights count against no quota](N2693-marker-lists-escape-the-quota.md) | a testing model |
 | N2694 | [With far more samples than markers, rounding takes an eigenvalue below rrBLUP's limit](N2694-rounding-can-make-a-matrix-of-few-markers-indefinite.md) | a testing model |
 | N1424 | [One stalled worker can make a job of a fraction of a second take half as long again](N1424-a-stall-costs-a-short-job-over-a-quarter.md) | a reviewing model |
@@ -18,6 +17,16 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
+| N3011 | [Saving 100 matrices runs out of open files](N3011-saving-many-groups-runs-out-of-open-files.md) | a testing model |
+| N3010 | [An interrupted merge cannot be run again](N3010-an-interrupted-merge-cannot-be-run-again.md) | a testing model |
+| N3009 | [A suspended command blames the service](N3009-a-suspended-command-blames-the-service.md) | a testing model |
+| N3008 | [A slow upload dies with one of two gateways](N3008-a-slow-upload-dies-with-one-of-two-gateways.md) | a testing model |
+| N3007 | [A download that is resumed on another machine needs twice the room](N3007-a-download-resumed-elsewhere-needs-twice-the-room.md) | a testing model |
+| N3006 | [A·Aᵀ as a .npy needs more room than its size](N3006-a-symmetric-npy-needs-more-room-than-its-size.md) | a testing model |
+| N3005 | [`fetch` stays for minutes after Ctrl-C](N3005-fetch-lingers-after-ctrl-c.md) | a testing model |
+| N3004 | [`job.save` outlasts its timeout](N3004-save-outlasts-its-timeout.md) | a testing model |
+| N3003 | [An early download fetches tiles twice, and hides why](N3003-an-early-download-fetches-tiles-twice.md) | a testing model |
+| R2620 | [Small downloads can throttle a large one, long after they have ended](R2620-small-downloads-throttle-a-large-one.md) | a run on 96 machines |
 | N3062 | [An error could silently end one of a worker's background loops](N3062-an-error-could-end-a-workers-background-loop.md) | a testing model |
 | N3061 | [A reader waited for holders that had come back empty, and for a PCA's slow holders](N3061-a-reader-waited-for-empty-or-slow-holders.md) | a testing model |
 | N3060 | [`doctor` failed a sound cluster on an operator's Ray](N3060-doctor-failed-a-sound-cluster-on-an-operators-ray.md) | a testing model |
