@@ -23,7 +23,10 @@ The multixacts' bound is still read a moment after the position is fixed. A bloc
 1. **Look again after a flush.** `CHECKPOINT` on a standby does nothing unless it has replayed a new checkpoint, so the primary is asked for one first. A stopped server cannot flush, and there the next step has to do.
 2. **Keep looking.** The mark is lifted when a whole examination finds nothing, at a start or at the next search. An examination that cannot be made lifts nothing.
 3. **Keep the data** until a whole copy has replaced it, and make no copy from a primary that lacks this disk's last mark.
-4. **Let the operator overrule it.** A node with such data now waits, and says so in its lease, where it used to exit. `accept-loss` excuses exactly the losses that are found at that moment, so a later one still counts.
+4. **Let the operator overrule it.** A node with such data now waits, and says so in its lease, where it used to exit. `accept-loss` then mends the commit log from its witnesses, and rebuilds the indexes. Only the elected node keeps its data.
+
+Our first version of step 4 only excused what had been found, and a tester broke it twice within ten minutes ([N2911](bugs/N2911-an-accepted-blocks-keys-lead-to-new-rows.md), [N2912](bugs/N2912-an-accepted-commit-log-is-not-guarded.md)).
+A guard's finding describes a state that goes on doing harm, so silencing it is not enough.
 
 A failed checksum was known only from PostgreSQL's counter, which a torn read by `pg_basebackup` raises too. It is now confirmed by reading the files, at about 15 MB/s in plain Python. numpy would be faster, but its import
 would add to every failover, and the search runs only after an alarm.

@@ -1,6 +1,7 @@
 """N2901: a suspicion about a ledger's disk is confirmed first, and can be taken back or accepted."""
 
 import os
+import shutil
 import subprocess
 from datetime import UTC, datetime
 
@@ -8,9 +9,9 @@ import numpy as np
 import pytest
 
 import kinmul
-from kinmul.bundled.postgres import blanks, damage
+from kinmul.bundled.postgres import blanks, commit_log, damage
 from kinmul.ledger import connect
-from kinmul.ledger.replicas import files
+from kinmul.ledger.replicas import files, rewriting
 from tests import sound_disks
 from tests.cluster import KINMUL, running, wait_until
 from tests.ops.test_lost_blocks import ask, connected, files_of, original, server, unexamined, write
@@ -44,6 +45,46 @@ def test_data_that_cannot_be_examined_stays_aside(server):
     server.damage.write_text("a block is lost")
     for file in server.data.glob("pg_wal/0*"):
         file.unlink()
+    assert damage.examine(server)
+
+
+def test_a_spare_file_of_the_log_does_not_stop_an_examination(server):
+    """N2910. PostgreSQL makes them ahead of time, and any of them may be the first in the folder's list."""
+    for number in range(2, 40):
+        with (server.data / f"pg_wal/0000000100000000{number:08X}").open("ab") as spare:
+            spare.truncate(16 << 20)
+    write(server.data / "pg_xact/0000", bytes(8192))
+    assert damage.examine(server)
+
+
+@pytest.mark.parametrize("has_a_copy", [True, False])
+def test_an_accepted_commit_log_gets_its_outcomes_back_and_is_guarded_again(server, has_a_copy):
+    """N2912. The last commit is in no copy, and a row that nobody has read relies on its status."""
+    for number in 1000, 1001:
+        ask(server, f"INSERT INTO t VALUES ({number})")
+        if not has_a_copy:
+            shutil.rmtree(server.data / commit_log._COPIES)
+        write(server.data / "pg_xact/0000", bytes(8192))
+        assert damage.examine(server)
+        damage.accept(server)
+        damage.examine_stopped(server)
+        assert server.has_data and ask(server, "SELECT max(n) FROM t") == [str(number)]
+
+
+@pytest.mark.parametrize("content", [bytes(8192), b"rot"], ids=["blank", "rotten"])
+def test_an_accepted_blocks_keys_lead_to_no_new_row_and_it_is_guarded_again(server, content):
+    """N2911."""
+    heap = server.data / files_of(server)[0]
+    write(heap, content, 4 * 8192)
+    server.damage.write_text("a block is lost")
+    damage.accept(server)
+    with connected(server) as connection:
+        rewriting.rebuild_indexes_after_damage(server.config)
+        connection.execute("INSERT INTO t SELECT generate_series(2001, 2100); SET enable_seqscan = off")
+        assert connection.execute("SELECT n FROM t WHERE ctid = '(4,1)'").fetchall() == [(2001,)]
+        assert connection.execute("SELECT ctid FROM t WHERE n BETWEEN 905 AND 999").fetchall() == []
+        assert not damage.examine_running(server)
+    write(heap, bytes(8192), 4 * 8192)
     assert damage.examine(server)
 
 
@@ -102,7 +143,7 @@ def test_the_operator_can_go_on_with_the_only_ledger_and_every_token_then_ends()
             argv = [*KINMUL, command, "--config", cluster.dir / "cluster.toml"]
             return subprocess.run(argv, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
 
-        assert "table spare is lost" in (said := run("doctor").stdout) and "accept-loss" in said
+        assert "table spare" in (said := run("doctor").stdout) and "accept-loss" in said
         assert "once more" in run("accept-loss").stdout
         ledger.restart()
         wait_until(lambda: "has gone back" in run("doctor").stdout, "the ledger to wait for the operator")

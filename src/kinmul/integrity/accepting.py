@@ -14,6 +14,7 @@ from kinmul.ledger.access import withdrawals
 from kinmul.ledger.connect import short_connection
 from kinmul.ledger.marks import Marks
 from kinmul.ledger.records.scrubbing import SUSPECT_ALL
+from kinmul.ledger.replicas import rewriting
 from kinmul.store import short_loop
 from kinmul.store.client import Store
 from kinmul.store.keys import DATA, prefix_of
@@ -46,6 +47,8 @@ async def _accept(config: Config, keep_access: bool, ledger: Marks, store: Store
         await ledger.settle(config)
 
     async def prepare(loss: marks.Loss) -> None:
+        if loss.of_ledger and not config.external.ledger_dsn:
+            rewriting.rebuild_indexes_after_damage(config)
         with short_connection(config, _DEADLINE_S) as connection:
             schema.require_current(connection)
             if loss.of_store:

@@ -26,7 +26,7 @@ def ledgers(tmp_path) -> Iterator[Ledgers]:
 
 
 def stop_with_a_lost_block(ledgers: Ledgers, *standbys: Node) -> None:
-    """The block is of a table that nobody needs, so the rest of each disk can be seen to be whole."""
+    """Each loses another block, of a table that nobody needs, so the rest can be seen to be whole."""
     ledgers.ask("CREATE TABLE spare (n int PRIMARY KEY); INSERT INTO spare SELECT generate_series(1, 1000)")
     as_superuser(ledgers, "VACUUM (FREEZE, ANALYZE) spare")
     [heap] = ledgers.ask("SELECT pg_relation_filepath('spare')")
@@ -37,10 +37,10 @@ def stop_with_a_lost_block(ledgers: Ledgers, *standbys: Node) -> None:
         as_superuser(ledgers, "CHECKPOINT", node)
         until("the standby to list the table", lambda server=server: heap in str(damage._listed(server)))
     ledgers.kill(*ledgers.replicas)
-    for node in standbys:
+    for block, node in enumerate(standbys):
         sound_disks.spoiling(node.name)
         with (ledgers.folder(node) / "data" / heap).open("r+b") as file:
-            os.pwrite(file.fileno(), bytes(8192), 0)
+            os.pwrite(file.fileno(), bytes(8192), 8192 * block)
 
 
 def test_standbys_that_were_wrongly_set_aside_outlive_the_primarys_disk(ledgers: Ledgers) -> None:
@@ -63,7 +63,7 @@ def test_the_operator_can_go_on_with_damaged_disks_if_no_other_is_left(ledgers: 
     disks = dict.fromkeys((node.name for node in standbys), "damaged")
     until("both to set their data aside", lambda: leases.disks(ledgers.etcd()) == disks)
     [said] = doctor.examine(ledgers.config, file, None)["failover"]
-    assert "table spare is lost" in said and f"start {primary.name}" in said and "accept-loss" in said
+    assert "table spare" in said and f"start {primary.name}" in said and "accept-loss" in said
     refused = subprocess.run(accept, capture_output=True, text=True)
     assert refused.returncode and f"first start {primary.name}" in " ".join(refused.stderr.split())
 
@@ -74,6 +74,7 @@ def test_the_operator_can_go_on_with_damaged_disks_if_no_other_is_left(ledgers: 
     ledgers.await_whole()
     assert not ledgers.lost()
     assert not any(damage.examine(server_of(ledgers, node)) for node in ledgers.replicas)
+    assert len({ledgers.ask("SELECT sum(n) FROM spare", node)[0] for node in ledgers.replicas}) == 1
 
 
 @pytest.mark.parametrize(("last_mark", "holds_more"), [(4, True), (8, False)])

@@ -4,6 +4,7 @@ import contextlib
 import functools
 import itertools
 import operator
+import os
 import struct
 from collections.abc import Iterator
 from pathlib import Path
@@ -40,6 +41,13 @@ def of_file(file: Path) -> Iterator[bytes]:
         with segment.open("rb", buffering=128 * BLOCK) as opened:
             while len(block := opened.read(BLOCK)) == BLOCK:
                 yield block
+
+
+def blank(file: Path, number: int) -> None:
+    later, at = divmod(number * BLOCK, 1 << 30)
+    with (file.with_suffix(f".{later}") if later else file).open("r+b") as opened:
+        os.pwrite(opened.fileno(), BLANK, at)
+        os.fsync(opened.fileno())
 
 
 def slots(block: bytes) -> int:

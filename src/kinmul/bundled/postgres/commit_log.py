@@ -8,11 +8,14 @@ only in memory. The layouts are those of PostgreSQL's clog.c and multixact.c.
 
 import base64
 import contextlib
+import os
 import re
 import zlib
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
+from kinmul import disks
 from kinmul.bundled.postgres import wal
 from kinmul.bundled.postgres.blocks import BLANK, BLOCK
 from kinmul.bundled.postgres.server import Checkpoint, Server
@@ -50,33 +53,80 @@ class _Log:
         )
 
 
+@dataclass(frozen=True)
+class _Segment:
+    """One of the files, with what its witnesses know."""
+
+    log: _Log
+    path: Path
+    whole: bytes
+    copy_path: Path
+    saved: bytes  # the copy. One of version 0.3.0, or of another node, may go beyond what is settled here
+    lost_commits: set[int]  # that the write-ahead log has
+
+    @property
+    def is_lost(self) -> bool:
+        """A crash leaves a few settled transactions without a status, but never a block's 32,768."""
+        copy, content = self.log.settled(self.path, self.saved), self.log.settled(self.path, self.whole)
+        has_a_blank_block = self.log.folder == _STATUS and BLANK in content[len(self.saved) :]
+        return _has_changed(copy, content) or has_a_blank_block or bool(self.lost_commits)
+
+    def save(self, whole: bytes) -> None:
+        if (content := self.log.settled(self.path, whole)) != self.saved:
+            with contextlib.suppress(OSError):  # on a full disk, the former copy stays the witness
+                for folder in (self.copy_path.parent.parent, self.copy_path.parent):
+                    folder.mkdir(0o700, exist_ok=True)  # but never a data folder that is gone
+                write_private(self.copy_path, base64.b64encode(zlib.compress(content)).decode())
+
+
 def examine(server: Server) -> set[str]:
     """Returns what these files have lost, and brings the copies of the sound ones up to date."""
-    checkpoint = server.last_checkpoint()
-    if not checkpoint.redo:
+    if not (checkpoint := server.last_checkpoint()).redo:
         return {f"{server.data / 'global' / 'pg_control'} is blank"}
-    next_transaction, losses = wal.next_transaction(server, checkpoint), set()
+    losses = set()
+    for segment in _read(server, checkpoint):
+        if segment.is_lost:
+            losses.add(f"{segment.path} has lost the outcome of some of the ledger's transactions")
+        else:
+            segment.save(segment.whole)
+    return losses
+
+
+def mend(server: Server) -> None:
+    """Puts back what the witnesses know, and takes the rest as it is. PostgreSQL must not be running."""
+    for segment in _read(server, server.last_checkpoint()):
+        if segment.is_lost:
+            copy = segment.log.settled(segment.path, segment.saved).ljust(_SEGMENT, b"\0")
+            pairs = zip(copy, segment.whole.ljust(_SEGMENT, b"\0"), strict=False)
+            mended = bytearray(known or found for known, found in pairs)
+            for number in segment.lost_commits:
+                at, shift = number // 4 % _SEGMENT, 2 * (number % 4)
+                mended[at] = mended[at] & ~(3 << shift) | _COMMITTED << shift
+            with open(
+                os.open(segment.path, os.O_WRONLY | os.O_CREAT, 0o600), "wb"
+            ) as file:  # not emptied first
+                file.write(mended)
+            disks.sync(segment.path, segment.path.parent)
+            segment.save(bytes(mended))
+
+
+def _read(server: Server, checkpoint: Checkpoint) -> Iterator[_Segment]:
+    next_transaction = wal.next_transaction(server, checkpoint)
     for log in _logs(checkpoint, next_transaction):
         folder, copies = server.data / log.folder, server.data / _COPIES / Path(log.folder).name
         present = _segments(folder)
-        for segment in (folder / name for name in present | _segments(copies)):
-            if segment.name not in present and any(log.age(folder / n) < log.age(segment) for n in present):
-                (copies / segment.name).unlink(missing_ok=True)  # PostgreSQL removes the oldest ones
+        for path in (folder / name for name in present | _segments(copies)):
+            if path.name not in present and any(log.age(folder / name) < log.age(path) for name in present):
+                (copies / path.name).unlink(missing_ok=True)  # PostgreSQL removes the oldest ones
                 continue
-            saved = _read_copy(copies / segment.name)
-            whole = segment.read_bytes() if segment.name in present else b""
-            copy, content = log.settled(segment, saved), log.settled(segment, whole)
-            is_lost = _has_changed(copy, content)
-            if log.folder == _STATUS and not is_lost:
-                copied = max(0, len(copy.rstrip(b"\0")) - 1)
-                unfinished = _not_committed(segment, whole, copied, next_transaction)
-                # A crash leaves a few settled transactions without a status, but never a block's 32,768.
-                is_lost = BLANK in content[copied:] or wal.has_a_commit_of(server, unfinished, checkpoint)
-            if is_lost:
-                losses.add(f"{segment} has lost the outcome of some of the ledger's transactions")
-            elif content != saved:
-                _write_copy(copies / segment.name, content)
-    return losses
+            saved, whole = _read_copy(copies / path.name), path.read_bytes() if path.name in present else b""
+            doubtful: set[int] = set()
+            if log.folder == _STATUS:
+                copied = min(len(saved), len(log.settled(path, whole)))
+                doubtful = _not_committed(path, whole, max(0, copied - 1), next_transaction)
+            yield _Segment(
+                log, path, whole, copies / path.name, saved, wal.committed(server, doubtful, checkpoint)
+            )
 
 
 def _status_before(transaction: int) -> _Log:
@@ -111,13 +161,6 @@ def _read_copy(path: Path) -> bytes:
         return zlib.decompress(base64.b64decode(path.read_bytes()))
     except (FileNotFoundError, ValueError, zlib.error):
         return b""
-
-
-def _write_copy(path: Path, content: bytes) -> None:
-    with contextlib.suppress(OSError):  # on a full disk, the former copy stays the witness
-        for folder in (path.parent.parent, path.parent):  # but never a data folder that is gone
-            folder.mkdir(0o700, exist_ok=True)
-        write_private(path, base64.b64encode(zlib.compress(content)).decode())
 
 
 def _has_changed(copy: bytes, content: bytes) -> bool:

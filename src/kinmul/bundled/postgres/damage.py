@@ -17,7 +17,8 @@ import json
 import logging
 import re
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from pathlib import Path
 
 from kinmul.bundled.postgres import blanks, blocks, commit_log
 from kinmul.bundled.postgres.server import Server
@@ -45,8 +46,7 @@ def examine(server: Server) -> bool:
         _take_back_if_sound(server)
     else:
         examine_commit_log(server)
-        with contextlib.suppress(FileNotFoundError, NodeFailed):  # the whole folder may be replaced
-            _look_twice(server, _lost_blocks)
+        _look_twice(server, _lost_blocks)
     return server.damage.exists()
 
 
@@ -68,7 +68,7 @@ def examine_stopped(server: Server) -> None:
 
 def examine_commit_log(server: Server) -> None:
     """Also brings the commit log's copy up to date, so call it after each checkpoint and each stop."""
-    with contextlib.suppress(OSError, NodeFailed):
+    with contextlib.suppress(OSError):
         _look_twice(server, commit_log.examine)
 
 
@@ -92,23 +92,30 @@ def keep_examining(server: Server) -> None:
 
 
 def accept(server: Server) -> None:
-    """Lets data that was set aside count again, whatever it has lost so far. Later losses still count."""
-    losses = set(server.damage.read_text(errors="replace").splitlines())
-    for look in _ALL_LOOKS:
-        with contextlib.suppress(OSError, NodeFailed):
-            losses |= look(server)
-    _excuse(server, losses)
+    """Lets data that was set aside count again, whatever it has lost. PostgreSQL must not be running.
+
+    A lost block's rows stay lost. The second half of `kinmul accept-loss` rebuilds the indexes without them,
+    and the excuses, which name the former indexes, then hide no later loss.
+    """
     server.record_loss(time.time_ns() // 1000)  # it may have lost a revocation, and no mark would show that
+    commit_log.mend(server)
+    for file, number in _rotten(server):  # or PostgreSQL would neither index that table nor copy it
+        blocks.blank(file, number)
+    _excuse(server, _lost_blocks(server) | _absent_files(server))
     server.damage.unlink(missing_ok=True)
     log.warning("this disk's data is used again, since the operator has accepted its losses")
 
 
 def _look_twice(server: Server, look: Callable[[Server], set[str]]) -> None:
-    is_whole = server.has_data and not (server.data / "backup_label").exists()  # a copy needs its log first
-    if is_whole and (suspected := _not_excused(server, look(server))):
-        log.warning("looking again after a flush, since it seems that %s", min(suspected))
-        files.flush(server.config, server.node)
-        _set_aside(server, suspected & look(server))
+    if not server.has_data or (server.data / "backup_label").exists():  # a copy needs its log first
+        return
+    try:
+        if suspected := _not_excused(server, look(server)):
+            log.warning("looking again after a flush, since it seems that %s", min(suspected))
+            files.flush(server.config, server.node)
+            _set_aside(server, suspected & look(server))
+    except (FileNotFoundError, NodeFailed) as error:  # as when the whole folder is being replaced
+        log.warning("the disk could not be examined: %s", error)
 
 
 def _set_aside(server: Server, losses: set[str]) -> None:
@@ -118,8 +125,9 @@ def _set_aside(server: Server, losses: set[str]) -> None:
 
 
 def _take_back_if_sound(server: Server) -> None:
+    looks = commit_log.examine, _absent_files, _lost_blocks, _rotten_blocks
     with contextlib.suppress(OSError, NodeFailed):  # what cannot be examined stays aside
-        if not any(_not_excused(server, look(server)) for look in _ALL_LOOKS):
+        if not any(_not_excused(server, look(server)) for look in looks):
             server.damage.unlink()
             log.warning("this disk's data is used again, since nothing is wrong with it now")
 
@@ -145,22 +153,24 @@ def _on_any_node(server: Server, loss: str) -> str:
 
 def _lost_blocks(server: Server) -> set[str]:
     tables = _listed(server)
-    names = {file: name for name, *own in tables for file in own}
+    named = {file: f"{name}, indexed in {own[1]}," for name, *own in tables for file in own}
     return {
-        f"block {block} of the ledger's table {names[file]} is lost from {server.data / file}"
+        f"block {block} of the ledger's table {named[file]} is lost from {server.data / file}"
         for file, block in blanks.lost(server, tables)
     }
 
 
 def _rotten_blocks(server: Server) -> set[str]:
+    return {f"block {number} of {file} fails its checksum" for file, number in _rotten(server)}
+
+
+def _rotten(server: Server) -> Iterator[tuple[Path, int]]:
     """Reads every block, at about 15 MB/s. So it is only for data that is under suspicion already."""
-    rotten = set()
     for file in (*server.data.glob("base/*/*"), *server.data.glob("global/*")):
         with contextlib.suppress(FileNotFoundError):  # its table was dropped
             for number, block in enumerate(blocks.of_file(file) if _RELATION.fullmatch(file.name) else ()):
                 if block != blocks.BLANK and not blocks.is_intact(block, number):
-                    rotten.add(f"block {number} of {file} fails its checksum")
-    return rotten
+                    yield file, number
 
 
 def _absent_files(server: Server) -> set[str]:
@@ -169,9 +179,6 @@ def _absent_files(server: Server) -> set[str]:
 
 def _as_losses(server: Server, absent: set[str]) -> set[str]:
     return {f"the ledger's file {server.data / file} is missing or empty" for file in absent}
-
-
-_ALL_LOOKS = commit_log.examine, _absent_files, _lost_blocks, _rotten_blocks
 
 
 def _ask_postgres(server: Server) -> files.Files | None:

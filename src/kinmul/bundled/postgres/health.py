@@ -18,10 +18,10 @@ from collections.abc import Mapping
 from dataclasses import asdict, dataclass
 from pathlib import Path
 
-from kinmul.bundled.postgres import losses, patroni, promotion, timelines
+from kinmul.bundled.postgres import losses, patroni, promotion, timelines, wal
 from kinmul.bundled.postgres.etcd import Etcd
 from kinmul.bundled.postgres.server import Server
-from kinmul.config import MIB, Node
+from kinmul.config import Node
 from kinmul.errors import Unavailable
 from kinmul.ledger.replicas import heartbeats, positions
 from kinmul.ledger.replicas.positions import Standby
@@ -29,7 +29,6 @@ from kinmul.supervision.children import send, tree
 
 _TROUBLE = "/kinmul/trouble"  # the name of a holder that asks for reports
 _REPORTS = "/kinmul/reports/"
-_SEGMENT_BYTES = 16 * MIB  # PostgreSQL panics if it cannot begin a segment of its log
 _POLL_S = 0.5
 _COMMIT_S = 0.4
 _STALLED_POLLS = 4  # without a commit, after which the holder asks
@@ -64,7 +63,9 @@ class Report:
 def disk_fault(directory: Path) -> str | None:
     """Why the disk cannot take the ledger's writes, if so. It waits for as long as the disk hangs."""
     try:
-        if shutil.disk_usage(directory).free < _SEGMENT_BYTES:
+        if (
+            shutil.disk_usage(directory).free < wal.SEGMENT_BYTES
+        ):  # PostgreSQL would panic at the next segment
             return "its disk is full"
         with tempfile.TemporaryFile(dir=directory) as file:
             file.write(bytes(8192))

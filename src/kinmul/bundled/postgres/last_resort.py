@@ -1,15 +1,17 @@
 """Going on with replicas' data that was set aside as damaged, if no node has other data. See damage.py."""
 
 import time
+from collections.abc import Callable
 
 from kinmul.bundled.postgres import leases, losses, promotion
 from kinmul.bundled.postgres.etcd import Etcd
 from kinmul.config import Config
 from kinmul.errors import Refused, Unavailable
 from kinmul.ledger import connect
+from kinmul.ledger.replicas import positions
 
 _ACCEPTED = "/kinmul/accepted-damage"  # the leases' values when the operator spoke; a restart changes them
-_EXAMINING_S = 1800  # in which a node lists all that it has lost
+_PATIENCE_S = 1800
 
 
 def advice(config: Config, etcd: Etcd) -> str | None:
@@ -30,7 +32,7 @@ def accept(config: Config) -> str | None:
         return None
     etcd, nodes = losses.operators_etcd(config), len(config.nodes_of("ledger"))
     try:
-        damage, reached = _damage_of_all(etcd), losses.confirmed(etcd)
+        damage = _damage_of_all(etcd)
     except Unavailable:  # only ledger machines need to reach etcd, and the loss may be the store's
         return None
     if not damage:
@@ -40,16 +42,27 @@ def accept(config: Config) -> str | None:
         names = " and ".join(absent)
         raise Refused("bad-input", f"nothing was accepted: first start {names}, on an empty disk if need be")
     etcd.put(_ACCEPTED, "\n".join(etcd.read(leases.PREFIX).values()))
-    deadline = time.monotonic() + _EXAMINING_S
-    while "damaged" in leases.disks(etcd).values() and time.monotonic() < deadline:
-        time.sleep(0.5)
+    _wait(lambda: "damaged" not in leases.disks(etcd).values(), "the nodes have not taken their data back")
     losses.accept(etcd)
-    losses.await_commit(etcd, reached)
+    _wait(lambda: _has_its_copies(config), "the standbys have not copied the new primary")
     return damage
 
 
 def is_accepted(etcd: Etcd, lease: leases.Lease) -> bool:
     return lease.value in etcd.read(_ACCEPTED).get("", "").splitlines()
+
+
+def _has_its_copies(config: Config) -> bool:
+    standbys = [positions.standby(config, node) for node in config.nodes_of("ledger")]
+    return sum(not standby.suspect for standby in standbys if standby) >= len(standbys) // 2
+
+
+def _wait(is_done: Callable[[], bool], otherwise: str) -> None:
+    deadline = time.monotonic() + _PATIENCE_S
+    while not is_done():
+        if time.monotonic() > deadline:
+            raise Unavailable(f"{otherwise} in {_PATIENCE_S} s; see their logs, and run this again")
+        time.sleep(0.5)
 
 
 def _damage_of_all(etcd: Etcd) -> str:

@@ -59,6 +59,7 @@ class Replica:
         self._nodes = {node.name: node for node in config.nodes_of("ledger")}
         self._suspect, self._stopped = server.directory / positions.SUSPECT, server.data / "kinmul.stopped"
         self._only_copy = server.directory / losses.ONLY_COPY
+        self._accepted = server.directory / "accepted"  # its damage was, so it must lead or be replaced
         self._suspect.touch()
         self._credentials = credentials.issue(config, server.node, server.directory)
         save_config(config, server.directory / promotion.CONFIG_FILE)
@@ -104,6 +105,8 @@ class Replica:
             self._await_source()
         if source := self._source:
             copied = copying.copy(self._server, self._children, self._etcd, source)
+            if copied:
+                self._accepted.unlink(missing_ok=True)
             self._source, self._retry_in = None, {} if copied else {source.name: _RETRY_POLLS}
 
     def _await_room(self) -> None:
@@ -161,6 +164,7 @@ class Replica:
                 if patroni.leader(self._etcd) == self._name:  # from before the disk was lost
                     self._etcd.swap({patroni.LEADER_KEY: self._name}, {patroni.LEADER_KEY: None})
                 if self._server.damage.exists() and last_resort.is_accepted(self._etcd, self._lease):
+                    write_private(self._accepted, "")
                     damage.accept(self._server)
                 elif self._find_source() or not self._may_get_data(leases.disks(self._etcd)):
                     return
@@ -291,7 +295,11 @@ class Replica:
         self._misdirected = 0
         if self._target[0] != progress.end[0]:
             self._target, self._stalls = progress.end, 0
-        if leader == self._name or progress.replayed >= self._target[1]:
+        if leader == self._name:
+            self._accepted.unlink(missing_ok=True)
+        if self._accepted.exists():  # it has lost other rows than the primary
+            self._stalls = _STALLED_POLLS + 1
+        elif leader == self._name or progress.replayed >= self._target[1]:
             if not server.ready.exists() or self._suspect.exists():
                 log.info("caught up with the primary, %s", leader)
                 self._suspect.unlink(missing_ok=True)

@@ -9,6 +9,8 @@ from kinmul.bundled.postgres import server as postgres
 from kinmul.bundled.postgres.server import Checkpoint, Server
 from kinmul.supervision.children import NodeFailed
 
+SEGMENT_BYTES = 16 << 20
+
 
 def changed_blocks(server: Server, files: Collection[str], since: Checkpoint) -> set[tuple[str, int]]:
     """The blocks of these files that have changed, on any timeline. Recovery would write each anew."""
@@ -32,21 +34,24 @@ def next_transaction(server: Server, checkpoint: Checkpoint) -> int:
     pg_control's NextXID will not do. A standby raises that at each checkpoint that it replays, and flushes
     its files only minutes later.
     """
-    timeline = int(checkpoint.segment[:8], 16)
-    record = "".join(_dump(server, f"--start={checkpoint.record}", f"--timeline={timeline}", "--limit=1"))
+    high, low = (int(half, 16) for half in checkpoint.record.split("/"))
+    first = f"{checkpoint.segment[:8]}{high:08X}{low // SEGMENT_BYTES:08X}"
+    # It may go on in the next segment. Without names, pg_waldump would open any file, even a blank spare.
+    last = min((name for name in _segments(server) if name[:8] == first[:8] and name > first), default=first)
+    record = "".join(_dump(server, f"--start={checkpoint.record}", "--limit=1", first, last))
     if found := re.search(r"CHECKPOINT_.*; xid \d+:(\d+);", record):
         return int(found[1])
     raise NodeFailed(f"pg_waldump finds no checkpoint at {checkpoint.record}")
 
 
-def has_a_commit_of(server: Server, transactions: set[int], before: Checkpoint) -> bool:
-    """Whether one of these committed before the checkpoint, in its segment or the previous one."""
+def committed(server: Server, transactions: set[int], before: Checkpoint) -> set[int]:
+    """Returns those that committed before the checkpoint, in its segment or the previous one."""
     if not transactions:
-        return False
+        return set()
     names = [name for name in _segments(server) if before.segment[:8] <= name <= before.segment]
     dump = "".join(line for name in names[-2:] for line in _dump(server, "--rmgr=Transaction", name))
     commits = re.findall(r"tx: +(\d+), lsn: (\w+)/(\w+).* desc: COMMIT ", dump)
-    return any(int(number) in transactions and _position(*at) < before.redo for number, *at in commits)
+    return transactions & {int(number) for number, high, low in commits if _position(high, low) < before.redo}
 
 
 def _records(server: Server, since: Checkpoint, *only: str) -> Iterator[str]:
