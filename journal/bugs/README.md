@@ -17,6 +17,9 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
+| N2912 | [After a damaged commit log was accepted, later damage to it passes unseen](N2912-an-accepted-commit-log-is-not-guarded.md) | a testing model |
+| N2911 | [After damage was accepted, a lost row's key leads to somebody else's row](N2911-an-accepted-blocks-keys-lead-to-new-rows.md) | a testing model |
+| N2910 | [A spare file of the log switches the commit log's guard off](N2910-a-spare-log-file-blinds-the-guard.md) | a testing model |
 | N3011 | [Saving 100 matrices runs out of open files](N3011-saving-many-groups-runs-out-of-open-files.md) | a testing model |
 | N3010 | [An interrupted merge cannot be run again](N3010-an-interrupted-merge-cannot-be-run-again.md) | a testing model |
 | N3009 | [A suspended command blames the service](N3009-a-suspended-command-blames-the-service.md) | a testing model |
