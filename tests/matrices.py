@@ -28,13 +28,11 @@ def relationships(
     called = (cohort < 3).sum(axis=0)
     frequency = (cohort * (cohort < 3)).sum(axis=0) / np.maximum(2 * called, 1)
     variance = 2 * frequency * (1 - frequency)
-    if method == "vanraden":
-        variance = np.full_like(variance, variance[called > 0].mean())
-    scale = np.sqrt(np.where(variance > 0, variance, np.inf))
+    scale = 1 if method == "vanraden" else np.sqrt(np.where(variance > 0, variance, np.inf))
     left, right = ((rows - 2 * frequency) * (rows < 3) / scale for rows in (a, b))
     markers = product((a < 3) & ((variance > 0) | (method != "gcta")), b < 3)
     with np.errstate(invalid="ignore"):
-        return left @ right.T / markers, markers
+        return left @ right.T / ((a < 3) * variance @ (b < 3).T if method == "vanraden" else markers), markers
 
 
 def by_formula(
@@ -52,11 +50,12 @@ def by_formula(
     known = (called > 0) | (frequencies is not None)
     p = (everybody % 3).sum(axis=0) / np.maximum(2 * called, 1) if frequencies is None else frequencies
     w, v = np.ones(len(p)) if weights is None else np.asarray(weights, float), 2 * p * (1 - p)
+    shares = 1
     if method == "vanraden":
-        w, v = w * known, np.full_like(v, (w * v).sum() / (w * known).sum())
+        w, v, shares = w * known, np.ones_like(v), v
     w = w * (v > 0) if method == "gcta" else w
     left, right = ((rows - 2 * p) * (rows < 3) for rows in (a, b))
     has_a, has_b = ((rows < 3) | mean for rows in (a, b))
-    with np.errstate(invalid="ignore"):
-        entries = left * (w / np.where(v > 0, v, np.inf)) @ right.T / (has_a * w @ has_b.T)
-    return entries, product(has_a & (w > 0), has_b)
+    with np.errstate(invalid="ignore", divide="ignore"):
+        entries = left * (w / np.where(v > 0, v, np.inf)) @ right.T / (has_a * (w * shares) @ has_b.T)
+    return np.where(np.isinf(entries), np.nan, entries), product(has_a & (w > 0), has_b)

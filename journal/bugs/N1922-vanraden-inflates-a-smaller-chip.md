@@ -8,4 +8,4 @@ Status: fixed. Found by a testing model.
 
 **Fix.** The numbers stay. A warning names the samples whose markers' mean variance [chance cannot explain](../undefined-and-rescaled-entries.md), with the factor and what to do. It judges each sample's markers, and not the overlap of two chips.
 
-**Test.** `tests/cli/test_undefined_entries.py`, and `tests/reducers/test_undefined.py`.
+**Since then,** [the formula has changed](N2855-vanraden-inflates-pairs-across-two-chips.md), and the warning and its tests are gone.

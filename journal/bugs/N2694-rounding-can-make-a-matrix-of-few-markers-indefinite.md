@@ -1,6 +1,6 @@
 # N2694: With far more samples than markers, rounding takes an eigenvalue below rrBLUP's limit
 
-Status: open. Found by a testing model.
+Status: fixed. Found by a testing model.
 
 **How it showed.** A matrix of more samples than markers has many eigenvalues of 0, which the rounding of its terms moves. rrBLUP stops at −10⁻⁶. [The lift](../frequencies-weights-and-groups.md) cures only the direction of all ones.
 Every entry is still within 10⁻⁷ of the formula. These are simulated cohorts with `--missing mean` and 1% of their calls missing:
@@ -16,4 +16,6 @@ Every entry is still within 10⁻⁷ of the formula. These are simulated cohorts
 
 The terms give about −3·10⁻⁸ times the samples for each marker, so the limit is near 30 samples for each marker. A small chromosome of a large herd can pass that. rrBLUP itself was not run.
 
-**What a fix needs.** Making each marker's rounded terms semi-definite takes more than the error bound allows. So it needs more bits, and a second limb, for such cohorts. Until then the manual says to add 10⁻⁵ to the diagonal.
+**Fix.** With over five samples for each marker, a whole matrix's terms and entries are rounded to 2⁻³⁸. That takes a second limb. See [Semi-definite matrices](../semi-definite-matrices.md).
+
+**Test.** `tests/reducers/test_definite.py`, and `test_a_matrix_of_far_more_samples_than_markers_is_semi_definite` in `tests/cli/test_grm_options.py`.

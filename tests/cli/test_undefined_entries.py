@@ -89,15 +89,50 @@ def test_only_a_matrix_with_missing_calls_may_be_indefinite(client):  # noqa: F8
     assert said_by(matrix.to_numpy) == "" and matrix.warnings() == []
 
 
-def test_a_smaller_chip_is_named_under_vanradens_formula_alone(run, client):  # noqa: F811
-    data = study(80, 4000)
-    data.calls[70:, np.abs(data.calls.mean(axis=0) - 1) > 0.3] = 3
-    write(data, Path("a.bed"))
-    said = words(run("grm a.bed --missing pairwise --method vanraden -o a"))
-    assert "Note: " in said and "on another scale (10): fs7" in said and "by a factor of 1.2" in said
-    diagonal = kinmul.grm("a.bed", client=client, method="vanraden", **PAIRWISE).to_numpy().diagonal()
-    assert 1.15 < diagonal[70:].mean() / diagonal[:70].mean() < 1.3
-    assert kinmul.grm("a.bed", client=client, **PAIRWISE).warnings() == []
+@pytest.mark.parametrize("missing", ["pairwise", "mean"])
+def test_a_sparse_matrix_may_be_indefinite_whatever_is_done_about_missing_calls(client, tmp_path, missing):  # noqa: F811
+    calls = np.where((calls := study(30, 200, missing=0.01).calls) == 3, np.nan, calls)
+    kinmul.grm(calls, client=client, missing=missing).save(tmp_path / "a", sparse=0.05)
+    saved = json.loads((tmp_path / "a.grm.json").read_text())["matrix"]
+    for said in saved, kinmul.grm(calls, client=client, sparse=0.05, missing=missing).describe():
+        assert "may not be positive semi-definite" in said and "use --missing mean" not in said
+
+
+@pytest.mark.parametrize("weights", [None, np.ones(4000)], ids=["plain", "weighted"])
+def test_vanradens_entries_of_two_chips_are_on_one_scale(client, tmp_path, weights):  # noqa: F811
+    """The chips share only common markers. The last ten samples have only those, and are the first again."""
+    calls = np.random.default_rng(0).binomial(2, frequencies := np.linspace(0.01, 0.5, 4000), (200, 4000))
+    calls[190:] = calls[:10]
+    calls[:100, :2400:2] = calls[100:, 1:2400:2] = calls[190:, :2400] = -1
+    options = {"missing": "pairwise", "weights": weights, "read_freq": frequencies}
+    (matrix := kinmul.grm(calls, client=client, method="vanraden", **options)).save(tmp_path / "a")
+    for entries in matrix[:].diagonal()[:190], matrix[:].diagonal()[190:], matrix[:].diagonal(190):
+        assert entries.mean() == pytest.approx(1, abs=0.03)
+    assert matrix.warnings() == [] and not kinmul.verify(tmp_path / "a.grm.bin", calls, **options).caveats
+
+
+@pytest.mark.parametrize("sparse", [None, 0.3])
+def test_vanradens_entry_is_undefined_if_no_shared_marker_varies(client, tmp_path, sparse):  # noqa: F811
+    calls = np.random.default_rng(0).binomial(2, 0.3, (20, 300))
+    calls[:, 150], calls[0, :150], calls[1, 151:] = 0, -1, -1
+    matrix = kinmul.grm(calls, client=client, method="vanraden", sparse=sparse, **PAIRWISE)
+    assert matrix.undefined_entries().tolist() == [1, 1] + [0] * 18
+    assert said_by(lambda: matrix.save(tmp_path / "a"))
+    assert kinmul.verify(tmp_path / f"a.grm.{'sp' if sparse else 'bin'}", calls, **PAIRWISE).caveats
+
+
+def test_vanradens_matrix_by_the_earlier_formula_is_verified_by_it_and_says_so(client, tmp_path):  # noqa: F811
+    calls = np.random.default_rng(0).binomial(2, np.linspace(0.05, 0.5, 300), (20, 300))
+    calls[:5, :100] = -1
+    kinmul.grm(calls, client=client, method="vanraden", **PAIRWISE).save(tmp_path / "a")
+    notes = json.loads((tmp_path / "a.grm.json").read_text())
+    del notes["provenance"]["plan"]["reducer"]["own_variances"]
+    (tmp_path / "a.grm.json").write_text(json.dumps(notes))
+    called, means = calls >= 0, np.ma.masked_less(calls, 0).mean(axis=0).data
+    centred = (calls - means) * called
+    earlier = centred @ centred.T / (called * 1.0 @ called.T) / np.mean(means * (1 - means / 2))
+    earlier[np.tril_indices(20)].astype("<f4").tofile(tmp_path / "a.grm.bin")
+    assert "before 0.3.1" in kinmul.verify(tmp_path / "a.grm.bin", calls, **PAIRWISE).caveats[0]
 
 
 def test_a_cohort_that_grew_by_another_panel_has_no_components(client, tmp_path):  # noqa: F811

@@ -101,7 +101,8 @@ def grm(calls, method):
     p, called = frequencies(calls), calls < 3
     z = _standardised(calls, p)
     if method == "vanraden":
-        z = called * (calls - 2 * p) / np.sqrt(np.mean((2 * p * (1 - p))[called.any(axis=0)]))
+        z = called * (calls - 2 * p)
+        return z @ z.T / (called * 2 * p * (1 - p) @ called.T)
     if method == "gcta":
         called = called & (p % 1 > 0)
     return z @ z.T / products(called, called)

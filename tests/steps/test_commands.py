@@ -18,6 +18,7 @@ from tests.cli.test_kinship import europeans, run  # noqa: F401
 from tests.genotypes.writers import study, write
 from tests.steps import local
 from tests.steps.local import populations, sine
+from tests.steps.test_arrays import two_populations
 
 # ruff: noqa: F811
 
@@ -164,6 +165,27 @@ def test_verify_passes_the_components_of_a_cohort_with_a_nearly_empty_sample(clu
             assert kinmul.verify(tmp_path / "a.eigenvec", calls, missing="pairwise").shape == (60, 4)
         with pytest.warns(UserWarning, match=r"for lack of calls \(1\): 7 \(2 calls\)"):
             kinmul.project(calls, tmp_path / "a", client, missing="pairwise").save(tmp_path / "b")
+
+
+@pytest.mark.parametrize("shared", [2000, 5800], ids=["fitted", "summed"])
+def test_verify_passes_the_loadings_of_arrays_that_differ_by_ancestry(cluster, tmp_path, shared):
+    calls, trains = two_populations([100, 120], 6000, 0.1).astype(np.int8), np.arange(220) < 200
+    calls[100:200, shared:] = -1
+    with cluster.connect() as client:
+        given = {"client": client, "missing": "pairwise"}
+        (found := kinmul.pca(calls, 2, train=trains, **given)).save(tmp_path / "a")
+        (placed := kinmul.project(calls[200:], tmp_path / "a", client=client)).save(tmp_path / "b")
+        kinmul.kinship(calls, min=0.1, method="pc-relate", pcs=1, train=trains, **given).save(tmp_path / "c")
+    assert placed.scores[:, 0].mean() == pytest.approx(found.scores[100:200, 0].mean(), rel=0.05)
+    kinmul.verify(tmp_path / "a.eigenvec", calls, missing="pairwise")
+    kinmul.verify(tmp_path / "b.eigenvec", calls[200:], onto=tmp_path / "a")
+    kinmul.verify(tmp_path / "c", calls, missing="pairwise")
+    heading, first, *others = (tmp_path / "a.loadings").read_text().splitlines()
+    *fields, frequency, one, two = first.split("\t")
+    first = "\t".join([*fields, str(float(frequency) + 0.001), one, two])
+    (tmp_path / "a.loadings").write_text("\n".join([heading, first, *others, ""]))
+    with pytest.raises(kinmul.Corrupt):
+        kinmul.verify(tmp_path / "a.eigenvec", calls, missing="pairwise")
 
 
 def test_over_5000_samples_have_plink2s_matrix_unless_an_approximation_is_asked_for(run):

@@ -67,9 +67,11 @@ def test_panels_without_a_common_marker_are_refused(monkeypatch, two_panels, way
         run(analysis, two_panels)
 
 
-def test_one_common_marker_is_enough(two_panels):
+def test_one_common_marker_is_refused_as_too_few_but_a_stored_result_can_be_repaired(two_panels):
     two_panels[:60, 0] = 1
-    answer = run(planned(Pca(components=2)), two_panels)
+    with pytest.raises(NoAnswer, match="so few called markers"):
+        run(planned(Pca(components=2)), two_panels)
+    answer = run(Pca(components=2, version=6), two_panels)
     assert sine(answer.by_sample[:, 1:], exact_components(two_panels, 2)[1]) < 1e-4
 
 

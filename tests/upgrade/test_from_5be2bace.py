@@ -8,6 +8,7 @@ import json
 import tarfile
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 import kinmul
@@ -77,7 +78,11 @@ def test_a_result_is_as_before_and_has_a_true_paragraph_and_passes_verify(
 ):
     (ada, facts, folder), (files, options, phrases) = upgraded, RESULTS[name]
     result = ada.job(facts["jobs"][name]).result(120)
-    assert fingerprint(result, tmp_path / name) == facts["saved"][name]
+    with monkeypatch.context() as as_then:  # that version gave a degree even where KING contradicts PC-Relate
+        as_then.setattr("kinmul.analyses.kinship.doubted", lambda pairs: np.zeros(len(pairs), bool))
+        assert fingerprint(result, tmp_path / name) == facts["saved"][name]
+    if name == "adjusted.kin0":
+        result.save(tmp_path / name)
     versions, rest = result.provenance["versions"], result.provenance["methods"]
     assert versions == {"computed": "0.2.0", "served": this_build(), "clients": "not recorded"}
     assert kinmul.__version__ not in rest and OF_ANOTHER_PROGRAM not in rest

@@ -6,7 +6,7 @@ the sum of those markers' weights. The method decides what v is:
 
     gcta       the marker's own variance 2p(1 − p) (Yang et al. 2011); markers with one allele are left out
     plink2     the same, but a marker with one allele counts, with a term of 0
-    vanraden   the weighted mean of all markers' variances (VanRaden 2008)
+    vanraden   the weighted mean of the variances of the pair's own markers (VanRaden 2008)
 
 By default p is counted in the job's one or two cohorts, every weight is 1, and all markers form one group.
 `marker_lists.py` has what the user gives instead. Each group has products of its own, and a matrix.
@@ -40,9 +40,12 @@ _SLAB = 1 << 14  # markers at a time
 # so many further bits, and the error bound then holds unless they are about 2^this times as light.
 _SPARE_WEIGHT_BITS = 20
 # The terms' roundings shift all entries alike, by about 10⁻¹⁰. Times the samples, that moves the zero
-# eigenvalue, and rrBLUP stops at −10⁻⁶. Adding this to each term makes the shift positive. Plans without
-# lists or `at_mean` keep the bits that they always had. See journal/frequencies-weights-and-groups.md.
+# eigenvalue, and rrBLUP stops at −10⁻⁶. Adding this to each term makes the shift positive.
+# See journal/frequencies-weights-and-groups.md.
 _LIFT = 2.0**-27
+# More samples than markers make further zero eigenvalues, which the usual rounding lowers by about 3·10⁻⁸ for
+# each sample to a marker. Beyond so many, the rounding is `fine`. See journal/semi-definite-matrices.md.
+_MOST_SAMPLES_A_MARKER = 5
 
 # An entry of a sparse matrix. `markers` were called in both samples. Within one cohort, row ≥ column.
 RELATIONSHIP = np.dtype([("row", "<i4"), ("column", "<i4"), ("markers", "<i4"), ("value", "<f8")])
@@ -81,10 +84,14 @@ def _records(
 
 
 def _undefined_in(tile: ExactTile, between: bool) -> NDArray[np.void]:
-    """The UNDEFINED records of a tile with missing calls. Its last product counts each pair's markers."""
+    """The UNDEFINED records of a tile with missing calls, whose divisors follow the terms' limbs."""
     samples = range(~tile.columns.start, ~tile.columns.stop, -1) if between else tile.columns
     if tile.recounted is None:
-        return undefined.in_tile(tile.unpadded[-1] == 0, tile.rows, samples)
+        assert tile.rounding
+        of_weights, divisors = tile.rounding.of_weights, tile.unpadded[-1]
+        if of_weights:
+            divisors = of_weights.joined(tile.unpadded[len(tile.rounding.bounds) : -1])
+        return undefined.in_tile(divisors == 0, tile.rows, samples)
     rows, columns, _, markers = tile.recounted.T  # a pair without markers always passes the screen
     return undefined.of_pairs(rows[markers == 0] + tile.rows.start, np.array(samples)[columns[markers == 0]])
 
@@ -110,9 +117,10 @@ def variances(counts: NDArray[np.signedinteger], lists: Lists) -> NDArray[np.flo
 class GrmReducer(Reducer, frozen=True, tag="grm"):
     method: Method = "gcta"
     haploid: bool | UnsetType = UNSET  # set only if it is true, as are the other flags
-    # Whether the result records what missing calls have done: a sparse matrix's tiles may end in UNDEFINED
-    # records, and VanRaden's plan names any `Rescaled` samples. New plans say so where either applies.
-    reviews_missing: bool | UnsetType = UNSET
+    # `as_planned` sets these three wherever they apply. A stored plan that lacks them keeps its bits.
+    reviews_missing: bool | UnsetType = UNSET  # a sparse matrix's tiles may end in UNDEFINED records
+    own_variances: bool | UnsetType = UNSET  # VanRaden's v is over each pair's markers, and not over all
+    stays_definite: bool | UnsetType = UNSET  # every pair has all markers, and rounding allows for that
     between: bool | UnsetType = UNSET  # the rows are those of one cohort, and the columns those of another
     at_mean: bool | UnsetType = UNSET  # a missing call counts as 2p, so every pair has all the markers
     lists: Described | UnsetType = UNSET
@@ -143,12 +151,36 @@ class GrmReducer(Reducer, frozen=True, tag="grm"):
     @property
     def is_grouped(self) -> bool:
         """Whether each product is over one group's markers. With weights alone, that group has them all."""
-        return bool(self.described.groups or self.described.weights)
+        return bool(self.described.groups or self.has_weights)
+
+    @property
+    def has_weights(self) -> bool:
+        """With `own_variances` they are all 1, unless the user has given any."""
+        return bool(self.described.weights or self.own_variances)
+
+    @property
+    def has_divisors(self) -> bool:
+        """Whether its `Rounding` has."""
+        return bool(self.lists or self.at_mean or self.own_variances)
+
+    @property
+    def is_lifted(self) -> bool:
+        return self.has_divisors or bool(self.stays_definite)
 
     def as_planned(self, *, has_missing: bool) -> Self:
-        if has_missing and not self.at_mean and (self.minimum is not None or self.method == "vanraden"):
-            return replace(self, reviews_missing=True)
-        return self
+        if has_missing and not self.at_mean:
+            is_sparse, is_vanradens = self.minimum is not None, self.method == "vanraden"
+            return replace(self, reviews_missing=is_sparse or UNSET, own_variances=is_vanradens or UNSET)
+        return self if self.centres(has_missing=has_missing) else replace(self, stays_definite=True)
+
+    @property
+    def protocol(self) -> int:
+        return 21 if self.own_variances or self.stays_definite else super().protocol
+
+    def with_weights(self, lists: Lists, markers: int) -> Lists:
+        if self.has_weights and lists.weights is None:
+            return lists._replace(weights=np.ones(markers))
+        return lists
 
     def is_symmetric(self, *, same_genotypes: bool) -> bool:
         return same_genotypes and not self.between
@@ -201,21 +233,20 @@ class GrmReducer(Reducer, frozen=True, tag="grm"):
             products *= weights
         if self.haploid:
             products /= 2
-        if self.lists or self.at_mean:
+        if self.is_lifted:
             products += _LIFT * (varies[:, None, None] & (weights > 0))
         return np.asarray(products, np.float64)
 
-    def weight_terms(self, counts: Counts, lists: Lists, weight_bits: int) -> RealTerms:
-        """The terms whose sum is the weight of the markers that a pair shares."""
+    def weight_terms(self, counts: Counts, variance: float, lists: Lists, weight_bits: int) -> RealTerms:
+        """The terms whose sum divides a pair's. The arguments are those of `terms_of_some`."""
         assert lists.weights is not None
         weights = np.ldexp(lists.weights * self.counted(counts, lists), weight_bits)
+        if self.own_variances:
+            weights = weights * np.nan_to_num(variances(counts, lists)) / variance
         return np.broadcast_to(weights[:, None, None], (len(weights), 3, 3))
 
     def rounding(self, counts: Counts, digest: str, lists: Lists = NO_LISTS) -> Rounding:
-        if self.lists or self.at_mean:
-            rounding, terms = self._with_divisors(counts, digest, lists)
-        else:
-            rounding = choose_rounding(terms := self.terms(counts), digest, skip_zeros=self.method == "gcta")
+        rounding, terms = self._rounded(counts, digest, lists, fine=False)
         in_range = (
             len(counts) <= _MOST_SCREENED
             and 0 < (self.minimum or 0) <= 4
@@ -223,10 +254,26 @@ class GrmReducer(Reducer, frozen=True, tag="grm"):
             and not self.is_grouped
         )
         if in_range and grm_screen.pays(screen := self.screen(counts, lists), counts):
-            return replace(rounding, screen=int(grm_screen.weights(screen).sum()))
+            return replace(rounding, screen=int(grm_screen.weights(screen).sum()))  # which is never fine
+        fewest = min(
+            (each.markers for each in rounding.divisors or ()), default=rounding.markers or len(counts)
+        )
+        if self.stays_definite and not self.between and counts[0].sum() > _MOST_SAMPLES_A_MARKER * fewest:
+            return self._rounded(counts, digest, lists, fine=True)[0]
         return rounding
 
-    def _with_divisors(self, counts: Counts, digest: str, lists: Lists) -> tuple[Rounding, RealTerms]:
+    def _rounded(
+        self, counts: Counts, digest: str, lists: Lists, *, fine: bool
+    ) -> tuple[Rounding, RealTerms]:
+        if self.has_divisors:
+            return self._with_divisors(counts, digest, self.with_weights(lists, len(counts)), fine=fine)
+        terms = self.terms(counts)
+        slack = self.is_lifted * _LIFT + 2.0**-49 * float(np.abs(terms).max())
+        return choose_rounding(terms, digest, skip_zeros=self.method == "gcta", slack=slack, fine=fine), terms
+
+    def _with_divisors(
+        self, counts: Counts, digest: str, lists: Lists, *, fine: bool
+    ) -> tuple[Rounding, RealTerms]:
         """Scales the weights so that every matrix has a mean weight of at least 1, which bounds its error."""
         counted, bits = self.counted(counts, lists), 0
         weights = np.where(counted, 1.0 if lists.weights is None else lists.weights, 0)
@@ -251,11 +298,11 @@ class GrmReducer(Reducer, frozen=True, tag="grm"):
             variance = min(each.variance for each in divisors)
             terms = self.terms_of_some(counts, variance, lists._replace(weights=weights), bits)
         rounding = replace(
-            choose_rounding(terms, digest, slack=_LIFT + 2.0**-48 * float(largest.max())),
+            choose_rounding(terms, digest, slack=_LIFT + 2.0**-48 * float(largest.max()), fine=fine),
             markers=int(counted.sum()),
             divisors=tuple(divisors),
             weight_bits=bits or UNSET,
-            of_weights=choose_rounding(self.weight_terms(counts, lists, bits), "", slack=0)
+            of_weights=choose_rounding(self.weight_terms(counts, variance, lists, bits), "", slack=0)
             if by_pair
             else UNSET,
         )
@@ -270,7 +317,7 @@ class GrmReducer(Reducer, frozen=True, tag="grm"):
             known = own & ~np.isnan(each)
             if not (spread := math.fsum(weights[known] * each[known])):
                 which = "no marker" if name is None else f"no marker of the matrix {name}"
-                needs = "two alleles" + " and a weight above 0" * (lists.weights is not None)
+                needs = "two alleles" + " and a weight above 0" * bool(self.described.weights)
                 remedy = "; leave its markers out with --chr or --exclude" * bool(name)
                 raise Refused("bad-input", f"{which} has {needs}, so there is nothing to scale by{remedy}")
             variance = spread / math.fsum(weights[known]) if self.method == "vanraden" else 1.0
@@ -307,7 +354,8 @@ class GrmReducer(Reducer, frozen=True, tag="grm"):
         if rounding := tile.rounding:
             of_each = self._of_each_matrix(products[bool(rounding.screen) :])
             for own, divisor in zip(of_each, rounding.divisors or [None], strict=True):
-                layers += [rounding.entries(own, divisor, markers), *own[len(rounding.bounds) :][-1:]]
+                entries = rounding.entries(own, divisor, markers, own_variances=bool(self.own_variances))
+                layers += [entries, *own[len(rounding.bounds) :][-1:]]
         else:
             assert tile.centring
             layers = [tile.centring.entries(products[0], *tile.totals)]
@@ -363,12 +411,13 @@ class GrmReducer(Reducer, frozen=True, tag="grm"):
             yield f"For {which}, a matrix was computed from {over} ({' '.join(options)})."
 
     def describe_reduction(self) -> str:
+        scaled = "each pair's markers" if self.own_variances else "all markers"
         scaling = {
             "gcta": "each marker was standardised by its own variance (Yang et al. 2011). Monomorphic "
             "markers were left out, as GCTA does",
             "plink2": "each marker was standardised by its own variance (Yang et al. 2011). Monomorphic "
             "markers were counted in the number of markers, as plink2 does",
-            "vanraden": "all markers were scaled by their mean variance, which gives VanRaden's (2008) first "
+            "vanraden": f"{scaled} were scaled by their mean variance, which gives VanRaden's (2008) first "
             "matrix and not GCTA's default",
         }[self.method]
         which = "Entries" if self.between else "Off the diagonal, entries"

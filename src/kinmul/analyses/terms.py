@@ -19,6 +19,9 @@ FRACTION_BITS = (
     23  # of a term: the fewest for MOST_ERROR, since the kernel's sums then run longest in 32 bits
 )
 MEAN_BITS = 28  # the digits beyond these are mostly noise, which would not compress
+# Of terms and means in a `fine` rounding. An entry then errs by 2^-38 at most, and so no eigenvalue of a
+# matrix of up to 250,000 samples by 10⁻⁶.
+FINE_BITS = 38
 LONGEST_LIMB = 31  # bits, with the sign. The kernel takes such terms in one pass
 LARGEST_SUM = 1 << 45  # of a limb, so that the primes that tell ± this apart multiply to under 2⁶²
 LARGEST_TOTAL = 2.0 ** (61 - FRACTION_BITS)  # of all markers' largest terms
@@ -95,24 +98,34 @@ class Rounding(msgspec.Struct, frozen=True, kw_only=True):
         return total
 
     def entries(
-        self, products: Sequence[NDArray[np.signedinteger]], of: Divisor | None, markers: int
+        self,
+        products: Sequence[NDArray[np.signedinteger]],
+        of: Divisor | None,
+        markers: int,
+        *,
+        own_variances: bool,
     ) -> NDArray[np.float64]:
-        """One matrix's, from its limbs, then any limbs of its weights, and then any numbers of markers."""
+        """One matrix's, from its limbs, then any limbs of its weights, and then any numbers of markers.
+
+        With `own_variances` the weights include the variances, and a pair whose weight is 0 gets NaN.
+        """
         sums, shared = products[: len(self.bounds)], products[len(self.bounds) :]
         if not (of and self.variance):
             return self.mean(sums, shared[-1] if shared else markers)
-        ratio = of.variance / self.variance
+        ratio = 1 if own_variances else of.variance / self.variance
         if not shared:
             return self.mean(sums, of.markers, ratio * of.weight)
         weight = (
             self.of_weights.joined(shared[:-1]) * 2.0**-self.fraction_bits if self.of_weights else shared[-1]
         )
-        values = self.mean(sums, shared[-1], ratio * np.maximum(weight, 1.0))
+        values = self.mean(
+            sums, shared[-1] * (weight > 0) if own_variances else shared[-1], ratio * np.maximum(weight, 1.0)
+        )
         if self.of_weights and (shared[-1] * (2 + np.abs(values)) > weight).any():
             raise KinmulError(
-                "two samples share only markers of next to no weight, so their entry cannot be had within "
-                f"{MOST_ERROR}; leave out failed samples with --mind, set the smallest weights to 0, or use "
-                "--missing mean"
+                "two samples share only markers of next to no weight or variance, so their entry cannot be "
+                f"had within {MOST_ERROR}; leave out failed samples with --mind or the rarest markers with "
+                "--maf, set the smallest weights to 0, or use --missing mean"
             )
         return values
 
@@ -125,15 +138,18 @@ class Rounding(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def choose_rounding(
-    terms: RealTerms, counts: str, *, skip_zeros: bool = False, slack: float | None = None
+    terms: RealTerms, counts: str, *, skip_zeros: bool = False, slack: float | None = None, fine: bool = False
 ) -> Rounding:
     """The longest limbs whose sums stay within LARGEST_SUM, and as few of them as the largest term needs.
 
     `slack` bounds the error that a mean has apart from this rounding. By default it is that of the floats.
+    A `fine` rounding has `FINE_BITS`, or as many as the sum of all terms leaves room for.
     """
     largest = np.abs(terms).max(axis=(1, 2))
     total, most = math.fsum(largest), float(largest.max())
-    error = 2.0**-FRACTION_BITS / 2 + 2.0**-MEAN_BITS / 2 + (2.0**-49 * most if slack is None else slack)
+    bits = max(FRACTION_BITS, min(FINE_BITS, 61 - math.frexp(total)[1])) if fine else FRACTION_BITS
+    mean_bits = FINE_BITS if fine else MEAN_BITS
+    error = 2.0**-bits / 2 + 2.0**-mean_bits / 2 + (2.0**-49 * most if slack is None else slack)
     if error >= MOST_ERROR or total >= LARGEST_TOTAL:
         raise Refused(
             "bad-input",
@@ -141,14 +157,14 @@ def choose_rounding(
             f"which is too much for an error under {MOST_ERROR}; leave out the rarest markers with --maf",
         )
     # No limb is larger than its term, nor than 2^(limb_bits − 1).
-    sizes, limb_bits = np.rint(largest * 2.0**FRACTION_BITS).astype(np.int64), LONGEST_LIMB
+    sizes, limb_bits = np.rint(largest * 2.0**bits).astype(np.int64), LONGEST_LIMB
     while np.minimum(sizes, 1 << limb_bits - 1).sum() > LARGEST_SUM:
         limb_bits -= 1
-    cut = _cut(terms, FRACTION_BITS, limb_bits, limbs=1 + int(sizes.max()).bit_length() // limb_bits)
+    cut = _cut(terms, bits, limb_bits, limbs=1 + int(sizes.max()).bit_length() // limb_bits)
     return Rounding(
         counts=counts,
-        fraction_bits=FRACTION_BITS,
-        mean_bits=MEAN_BITS,
+        fraction_bits=bits,
+        mean_bits=mean_bits,
         limb_bits=limb_bits,
         bounds=tuple(int(np.abs(limb).max(axis=(1, 2)).sum()) for limb in cut),
         error=error,

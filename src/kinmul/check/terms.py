@@ -39,6 +39,12 @@ def _alleles(counts: bytes, given: Given) -> tuple[NDArray[np.float64], ...]:
     return counted, other, (counted + other) / 2
 
 
+def variances(counts: bytes, given: Given) -> NDArray[np.float64]:
+    """Each marker's 2p(1 − p), or 0 if it has no frequency."""
+    counted, other, samples = _alleles(counts, given)
+    return np.asarray(counted * other / 2 / np.square(samples.clip(1)))
+
+
 def mean_variance(counts: bytes, given: Given = NOTHING, among: NDArray[np.bool_] | None = None) -> float:
     """Over those of these markers that have a frequency. `counts` has four int32 each."""
 

@@ -8,14 +8,14 @@ import numpy as np
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from kinmul.analyses import chips, grm, marker_lists, terms
+from kinmul.analyses import marker_lists, terms
 from kinmul.analyses.centring import Centring
 from kinmul.analyses.grm import GrmReducer
 from kinmul.analyses.marker_lists import MOST_NUMBERS, NO_LISTS, Described, Listed, Lists
 from kinmul.coordinator.service import Service
 from kinmul.data.chunks import compress, digest
 from kinmul.errors import Refused, Unavailable
-from kinmul.planning.plan import CohortFacts, Request
+from kinmul.planning.plan import Request
 from kinmul.protocol import count_sums, models, numbers
 from kinmul.store import keys
 
@@ -115,18 +115,4 @@ async def with_terms(
             return replace(counted, centred_by=names[0]), stored
         return replace(counted, rounding=reducer.rounding(counts, names[0], lists)), stored
 
-    request, stored = await service.aside(round_terms)
-    if reducer.method == "vanraden" and reducer.reviews_missing and lists.weights is None:
-        variances = await service.aside(grm.variances, counts, lists)
-        request = replace(request, rescaled=await _rescaled(service, user, cohorts, variances))
-    return request, stored
-
-
-async def _rescaled(
-    service: Service, user: str, cohorts: list[CohortFacts], variances: terms.RealTerms
-) -> chips.Rescaled | None:
-    """Has the workers add up the variances of each sample's markers."""
-    weights = await service.aside(chips.weights, variances)
-    frame, deriver = await service.aside(numbers.compress, weights), service.runner.deriver
-    tallies = [(await deriver.tally(user, each, np.arange(each.samples), (frame,)))[0][0] for each in cohorts]
-    return await service.aside(chips.rescaled, weights, np.concatenate(tallies))
+    return await service.aside(round_terms)

@@ -18,7 +18,6 @@ from typing import Literal, NamedTuple
 import msgspec
 import numpy as np
 
-from kinmul.analyses.chips import Rescaled
 from kinmul.analyses.grm import GrmReducer
 from kinmul.analyses.kinds import AnyReducer
 from kinmul.analyses.sampling import Sampling
@@ -99,6 +98,14 @@ class Product(msgspec.Struct, frozen=True, omit_defaults=True):
         raise ValueError(f"the primes {primes} cannot tell {self.low} to {self.high} apart")
 
 
+class Rescaled(msgspec.Struct, frozen=True, kw_only=True):
+    """Only in stored plans of 0.3.0: the samples whose entries in VanRaden's matrix are on another scale."""
+
+    samples: int  # their number
+    rows: tuple[int, ...]  # the first few
+    factors: tuple[float, float]  # the least and the largest by which their entries are multiplied
+
+
 class Request(msgspec.Struct, frozen=True, kw_only=True):
     """What a researcher asked for. Whatever is None is the planner's to choose."""
 
@@ -109,7 +116,6 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
     centred_by: str | None = None  # if it centres instead: the digest of the markers' counts
     counts_checksum: int | None = None  # in either case: what the workers' checksums of those add up to
     counts_of_b: str | None = None  # between two cohorts: the digest of the second's counts
-    rescaled: Rescaled | None = None  # in VanRaden's matrix, if any samples' entries are
     sampling: Sampling | None = None  # if a part of the markers is to rule out most pairs
     scheme: Scheme = "polynomial"
     p: int | None = None
@@ -161,7 +167,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     rounding: Rounding | None = None  # if the reducer has terms
     centred_by: str | None = None  # if it centres instead: the digest of the markers' counts
     counts_checksum: int | None = None  # as in `Request`. Plans of commit fe26d86 and earlier have none
-    rescaled: Rescaled | msgspec.UnsetType = msgspec.UNSET  # as in `Request`
+    rescaled: Rescaled | msgspec.UnsetType = msgspec.UNSET
     # Tasks hold their rows for one span of the markers at a time. That changes no reply.
     splits_markers: bool | msgspec.UnsetType = msgspec.UNSET
     # PC-Relate's model of ancestry. It is the job's second cohort in the ledger, and `b` is then `a`.

@@ -285,7 +285,6 @@ def _codes(request: Request, pool: int) -> Iterator[Plan]:
         centred_by=request.centred_by,
         counts_checksum=request.counts_checksum,
         counts_of_b=request.counts_of_b or UNSET,
-        rescaled=request.rescaled or UNSET,
         sampling=request.sampling or UNSET,
         scheme=request.scheme,
         basis="grid",

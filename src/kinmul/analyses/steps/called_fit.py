@@ -34,7 +34,7 @@ def is_needed(design: Vectors, markers: int, width: int) -> Steps[bool]:
     """Whether some component has more than `MOST_UNCALLED`. A step has at most `width` columns."""
     for top in range(1, len(design), width):
         squares = np.square(design[top : top + width], dtype=float)
-        _, called = yield from _sums(squares, slice(markers))
+        _, called = yield from sums(squares, slice(markers))
         for among_called, column in zip(called, squares, strict=True):
             shares = 1 - among_called / dense.total(column)
             if math.sqrt(dense.total(shares * shares) / markers) > MOST_UNCALLED:
@@ -112,22 +112,22 @@ def _equation(row: Vectors, others: Vectors, width: int, span: slice) -> Steps[t
     """Over each marker's called samples: Σ row·genotype, and Σ row·other. The first other is the ones."""
     products: list[Matrix] = []
     for top in range(0, len(others), width):
-        weighted, called = yield from _sums(others[top : top + width] * row.astype(float), span)
+        weighted, called = yield from sums(others[top : top + width] * row.astype(float), span)
         products.extend(called)
         if not top:
             copies = weighted[0].copy()
     return copies, products
 
 
-def _sums(columns: Matrix, span: slice) -> Steps[Matrix]:
+def sums(columns: Matrix, span: slice) -> Steps[Matrix]:
     """(2, columns, markers): Σ column·genotype and Σ column over the called samples, rounded to 46 bits."""
     limbs = [standardised.twice_rounded(column.copy(), 1) for column in columns]
     found: Matrix = np.zeros(())
     for limb in zip(*limbs, strict=True):
         scales, rounded = zip(*limb, strict=True)
         thin = np.array(rounded, np.int32)
-        sums = (yield Step("samples", standardised.planes_of(has_missing=True), thin[None]))[:, :, span]
-        exact = np.stack([sums[0], thin.sum(axis=1, dtype=np.int64)[:, None] - sums[1]])
+        plain = (yield Step("samples", standardised.planes_of(has_missing=True), thin[None]))[:, :, span]
+        exact = np.stack([plain[0], thin.sum(axis=1, dtype=np.int64)[:, None] - plain[1]])
         found = found + exact / np.array(scales)[:, None]
     return found
 

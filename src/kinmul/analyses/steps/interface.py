@@ -110,7 +110,7 @@ class Analysis(Reducer, frozen=True):
         """For a methods section."""
         return (
             "In each step a thin matrix was rounded to 24-bit integers and multiplied by the genotypes "
-            "exactly. Two machines verified every product by Freivalds' test, which a wrong one passes with "
+            "exactly. Two workers verified every product by Freivalds' test, which a wrong one passes with "
             f"probability below 2^{error_bound_log2}, and agreed on every bit of the result."
         )
 

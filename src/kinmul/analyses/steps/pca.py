@@ -9,8 +9,9 @@ A sample's projection is the mean, over its calls, of its standardised genotype 
 Loadings are sums over the training samples, unless those would misplace some of the cohort's samples. A sum
 is scaled if its marker has unusually few or many training calls, so that later samples are placed well too.
 
-A marker has no loading if no training sample has it, or if too few have it to fit one. Its frequency is then
-NaN, and it does not count in any sample's mean. Counting it as a 0 would place samples too near to zero.
+A marker has no loading if no training sample has it, if too few have it to fit one, or if those are not
+`representative`. Its frequency is then NaN, and it does not count in any sample's mean. Counting it as a 0
+would place samples too near to zero.
 """
 
 import math
@@ -26,10 +27,18 @@ from numpy.typing import NDArray
 
 from kinmul.analyses.grm import HAPLOID_CALLS
 from kinmul.analyses.review import too_few_to_place
-from kinmul.analyses.steps import ancestry, called_fit, lanczos, pair_counts, shared_markers, standardised
+from kinmul.analyses.steps import (
+    ancestry,
+    called_fit,
+    lanczos,
+    pair_counts,
+    representative,
+    shared_markers,
+    standardised,
+)
 from kinmul.analyses.steps.interface import Analysis, Answer, Genotypes, MatrixStep, NoAnswer, Steps
 from kinmul.analyses.steps.marker_subset import at_markers, spread
-from kinmul.analyses.steps.standardised import Standardised
+from kinmul.analyses.steps.standardised import ABOVE_NOISE, Standardised
 from kinmul.arithmetic.thin import dense
 from kinmul.arithmetic.thin.dense import Matrix, Vectors
 from kinmul.arithmetic.thin.step import Over, Plane
@@ -50,12 +59,15 @@ MARKING_FEW_CALLS = 4  # of `Pca`. Version 3 did not mark the samples that have 
 FITTING_LOADINGS = 5  # of `Pca`. Version 4 did not test `MOST_MISPLACEMENT`
 # Of `Pca`. Version 5 took two samples that share no marker to be unrelated, and gave each marker a plain sum.
 SHARING_MARKERS = 6
+# Of `Pca`. Version 6 gave loadings to markers that an ancestry lacks, and never tested overlaps for noise.
+REPRESENTING = 7
 MOST_MISPLACEMENT = 0.05  # of a component's length, by which the training samples' projections may miss it
 MOST_MISPLACEMENT_OF_NOISE = 0.5  # of one that does not stand out, which they miss by the share missing
 # Each missing call adds a rounding error to a sample's sum, and the sum is divided by its call rate. So if
 # a sample has a lower rate than this, what rounding leaves is multiplied too.
 FEW_CALLS = 0.05
 MOST_DISTORTION = 1e-3  # of a component's length, by taking each pair's markers from the call rates
+FAR_ABOVE_NOISE = 2  # times `largest_by_chance`. If small overlaps explain that much, they rule the PCA
 SMALLEST = 1e-5  # an eigenvalue beside the first. Any less is rounding, in a direction without variance
 
 _NO_CALLS = np.array(0x7FC00000, np.uint32).view(np.float32)  # one NaN, where CPUs would make several
@@ -163,7 +175,11 @@ class Pca(Analysis, frozen=True, tag="pca"):
         return 1 + self.components
 
     def as_planned(self, *, has_missing: bool) -> Self:
-        return replace(self, version=SHARING_MARKERS) if has_missing else self
+        return replace(self, version=REPRESENTING) if has_missing else self
+
+    @property
+    def protocol(self) -> int:
+        return 21 if self.version >= REPRESENTING else super().protocol
 
     def trains(self, samples: int) -> NDArray[np.bool_]:
         if self.training is None:
@@ -201,8 +217,11 @@ class Pca(Analysis, frozen=True, tag="pca"):
         if (count := int(trains.sum())) <= self.components:
             raise NoAnswer(f"only {count:,} training samples have calls; ask for fewer components than that")
         calls = np.rint(rates * genotypes.markers).astype(np.int64)
+        # The tests of shared markers take the memory of the search, at 40 bytes for each number.
+        shape = genotypes.samples, genotypes.markers
+        width = self.working_bytes(*shape) // (40 * sum(shape))
         if self.version >= SHARING_MARKERS:
-            yield from self._require_shared_markers(genotypes, calls, trains)
+            yield from shared_markers.require_for_training(calls, genotypes.markers, trains, width)
         frequencies = yield from standardised.frequencies(genotypes, trains)
         fine = self.version >= WITH_MISSING_CALLS and _has_few_calls(rates)
         z = Standardised(genotypes, frequencies, fine=fine)
@@ -225,6 +244,8 @@ class Pca(Analysis, frozen=True, tag="pca"):
             values, passes = found.pairs.values, passes + found.pairs.passes
         if self.version >= WITH_MISSING_CALLS and not is_exact:
             yield from _require_little_distortion(genotypes, found, trains, rates)
+        if self.version >= REPRESENTING and is_exact:
+            yield from _require_large_overlaps(genotypes, found, trains, rates, width)
         self._require_small_residuals(found)
         if self.keeps_matrix and found.leaning_by_entries > 2 * DOUBTFUL:
             raise NoAnswer(
@@ -232,19 +253,10 @@ class Pca(Analysis, frozen=True, tag="pca"):
                 "and single precision cannot part it from the next; ask for fewer components"
             )
         by_marker = _with_first(frequencies, found.loadings)
-        misplaces = self.version >= FITTING_LOADINGS and _misplaces(genotypes, found, trains, rates)
-        if training_calls is not None and not misplaces:
-            misplaces = yield from _has_unusual_markers(calls, training_calls)
-        fits = np.ones(genotypes.markers, bool) if training_calls is None else _can_fit(training_calls)
-        better = None
-        if misplaces and count > 1 + self.components:  # or a regression has too few samples
-            better = self._fit(_only(fits, genotypes), frequencies[fits], found, trains)
-        elif training_calls is not None and ((factors := _evening_factors(training_calls)) != 1).any():
-            evened = np.asarray(found.loadings * factors, np.float32).compress(fits, axis=1)
-            better = _with_projections(_only(fits, genotypes), frequencies[fits], evened)
-        if better:
-            loadings, scores, counted_calls = yield from at_markers(fits, better)
-            by_marker = _with_unknown(_with_first(frequencies[fits], loadings), fits)
+        if better := (
+            yield from self._better_loadings(genotypes, frequencies, found, trains, rates, training_calls)
+        ):
+            by_marker, scores, counted_calls = better
             calls = np.where(trains, calls, counted_calls)
         scores[:, trains] = found.vectors
         values = values / 2 if self.haploid else values
@@ -253,24 +265,59 @@ class Pca(Analysis, frozen=True, tag="pca"):
         marks = np.where(few & (self.version >= MARKING_FEW_CALLS), np.where(trains, rates, -rates), trains)
         return Answer(summary, _with_first(marks, scores), by_marker)
 
-    def _require_shared_markers(
-        self, genotypes: Genotypes, calls: NDArray[np.int64], trains: NDArray[np.bool_]
-    ) -> Steps[None]:
-        """Fails the job if two training samples share no called marker.
-
-        Its steps take the memory that the search will need later, at 40 bytes for each number.
-        """
-        samples, markers = genotypes.samples, genotypes.markers
-        width = self.working_bytes(samples, markers) // (40 * (samples + markers))
-        yield from shared_markers.require_for_training(calls, markers, trains, width)
+    def _better_loadings(
+        self,
+        genotypes: Genotypes,
+        frequencies: Vectors,
+        found: "_Found",
+        trains: NDArray[np.bool_],
+        rates: Matrix,
+        training_calls: NDArray[np.int64] | None,
+    ) -> Steps[tuple[Vectors, Matrix, NDArray[np.int64]] | None]:
+        """Returns other loadings `_with_projections`, or None if the plain sums misplace nobody."""
+        count, calls = int(trains.sum()), np.rint(rates * genotypes.markers).astype(np.int64)
+        misplaces = self.version >= FITTING_LOADINGS and _misplaces(genotypes, found, trains, rates)
+        fits, factors, one_sided, means = np.ones(genotypes.markers, bool), np.ones(1), 0, None
+        if training_calls is not None:
+            fits, factors = _can_fit(training_calls), _evening_factors(training_calls)
+            misplaces = misplaces or (yield from _has_unusual_markers(calls, training_calls))
+        if training_calls is not None and self.version >= REPRESENTING:
+            is_strong = np.isin(
+                np.arange(self.components), list(_outstanding(genotypes, found, trains, rates))
+            )
+            represent = yield from representative.markers(found.vectors[is_strong], trains, training_calls)
+            fits, one_sided = fits & represent, int(np.count_nonzero(~represent))
+            if one_sided > MOST_MISPLACEMENT * genotypes.markers:
+                misplaces, means = True, is_strong * dense.total(found.vectors.T.astype(float)) / count
+        if not fits.any():
+            raise NoAnswer(
+                "no marker is called in all ancestries alike, so no sample could be projected; analyse each "
+                "array by itself with --keep, or impute the missing calls"
+            )
+        if misplaces and count > 1 + self.components:  # or a regression has too few samples
+            better = self._fit(_only(fits, genotypes), frequencies[fits], found, trains, means)
+        elif one_sided or (factors != 1).any():
+            evened = np.asarray(found.loadings * factors, np.float32).compress(fits, axis=1)
+            better = _with_projections(_only(fits, genotypes), frequencies[fits], evened)
+        else:
+            return None
+        by_marker, scores, counted_calls = yield from at_markers(fits, better)
+        return _with_unknown(by_marker, fits), scores, counted_calls
 
     def _fit(
-        self, genotypes: Genotypes, frequencies: Vectors, found: "_Found", trains: NDArray[np.bool_]
+        self,
+        genotypes: Genotypes,
+        frequencies: Vectors,
+        found: "_Found",
+        trains: NDArray[np.bool_],
+        means: Matrix | None,
     ) -> Steps[tuple[Vectors, Matrix, NDArray[np.int64]]]:
-        """Fits the loadings. Returns them, with each sample's projection and its number of calls."""
+        """Fits the loadings, and returns them `_with_projections`, which are centred on any `means`."""
         rates = yield from standardised.call_rates(genotypes)
         z = Standardised(genotypes, frequencies, fine=_has_few_calls(rates))
         loadings = yield from self._fitted_loadings(genotypes, z, found, trains, rates)
+        if means is not None:
+            frequencies, loadings = representative.recentred(frequencies, loadings, means)
         return (yield from _with_projections(genotypes, frequencies, loadings))
 
     def _fitted_loadings(
@@ -361,7 +408,7 @@ class Pca(Analysis, frozen=True, tag="pca"):
 
     def describe_steps(self, error_bound_log2: int) -> str:
         kept = (
-            "The search multiplied the relationship matrix itself, in single precision, and two machines "
+            "The search multiplied the relationship matrix itself, in single precision, and two workers "
             "agreed on each of those products. Frequencies, loadings and projections took further steps. "
         )
         return kept * self.keeps_matrix + super().describe_steps(error_bound_log2)
@@ -370,6 +417,8 @@ class Pca(Analysis, frozen=True, tag="pca"):
         others = " Samples outside the training set were projected onto them." * (self.training is not None)
         if self.version >= SHARING_MARKERS:
             others += " Any marker with too few training calls for a loading was left out of projections."
+        if self.version >= REPRESENTING:
+            others += " So was any marker that an ancestry's training samples lacked."
         rounding = f" plus {_FIRST_ROUNDING:g} of the first" * (self.version == 1)
         ploidy = HAPLOID_CALLS + " " if self.haploid else ""
         return (
@@ -535,11 +584,11 @@ def _evening_factors(training_calls: NDArray[np.int64]) -> Matrix:
 def _with_projections(
     genotypes: Genotypes, frequencies: Vectors, loadings: Vectors
 ) -> Steps[tuple[Vectors, Matrix, NDArray[np.int64]]]:
-    """Returns these loadings, with each sample's projection and its number of calls."""
+    """Returns the markers' rows of the answer, with each sample's projection and its number of calls."""
     rates = yield from standardised.call_rates(genotypes)
     z = Standardised(genotypes, frequencies, fine=_has_few_calls(rates))
     scores = yield from _projected(z, loadings, rates)
-    return loadings, scores, np.rint(rates * genotypes.markers).astype(np.int64)
+    return _with_first(frequencies, loadings), scores, np.rint(rates * genotypes.markers).astype(np.int64)
 
 
 def _has_few_calls(rates: Matrix) -> bool:
@@ -547,12 +596,12 @@ def _has_few_calls(rates: Matrix) -> bool:
 
 
 def _outstanding(
-    genotypes: Genotypes, found: _Found, trains: NDArray[np.bool_], rates: Matrix
+    genotypes: Genotypes, found: _Found, trains: NDArray[np.bool_], rates: Matrix, factor: float = ABOVE_NOISE
 ) -> Iterator[int]:
-    """The numbers of the components that stand out from the noise."""
+    """The numbers of the components that stand out from the noise that the call rates give."""
     for number, (vector, value) in enumerate(zip(found.vectors, found.pairs.values, strict=True)):
         called = genotypes.markers / dense.total(np.square(vector) / rates[trains])  # by those who carry it
-        if value > standardised.ABOVE_NOISE * standardised.largest_by_chance(len(vector), float(called)):
+        if value > factor * standardised.largest_by_chance(len(vector), float(called)):
             yield number
 
 
@@ -574,6 +623,27 @@ def _has_unusual_markers(calls: NDArray[np.int64], training_calls: NDArray[np.in
     [own] = yield from shared_markers.sums_over_calls(training_calls[None])
     usual = calls * (int(training_calls.sum()) / len(training_calls))
     return bool((np.abs(own - usual) > MOST_MISPLACEMENT * usual).any())
+
+
+def _require_large_overlaps(
+    genotypes: Genotypes, found: _Found, trains: NDArray[np.bool_], rates: Matrix, width: int
+) -> Steps[None]:
+    """Fails the job if a component that looks strong may be the chance of pairs that share few markers."""
+    least_shared = 2 * rates[trains].min() - 1  # as a share of the markers, which bounds the noise's rise
+    suspects = list(_outstanding(genotypes, found, trains, rates, FAR_ABOVE_NOISE))
+    if not suspects or least_shared * FAR_ABOVE_NOISE >= ABOVE_NOISE:
+        return
+    chance = yield from shared_markers.chance_of_overlaps(trains, width)
+    for number in suspects:
+        value, squares = found.pairs.values[number], np.square(found.vectors[number], dtype=float)
+        shared = len(squares) / float(dense.total(squares * chance))  # as a harmonic mean
+        if value <= ABOVE_NOISE * standardised.largest_by_chance(len(squares), shared):
+            fewer = f"ask for --pcs {number}, " * bool(number)
+            raise NoAnswer(
+                f"many training samples share so few called markers that component {number + 1} may be "
+                f"chance, although its eigenvalue is {value:.3g}; {fewer}analyse each array by itself with "
+                "--keep, leave out failed samples with --mind, or impute the missing calls"
+            )
 
 
 def _require_little_distortion(

@@ -16,11 +16,14 @@ from numpy.typing import NDArray
 
 from kinmul.analyses.steps.interface import NoAnswer, Steps
 from kinmul.analyses.steps.standardised import planes_of
+from kinmul.arithmetic.thin import dense
+from kinmul.arithmetic.thin.dense import Matrix
 from kinmul.arithmetic.thin.step import Step
 
 Counts = NDArray[np.int64]
 Mask = NDArray[np.bool_]
 
+_FEW = 32  # samples, whose shared markers with all others are counted
 _NUMBERING = "Samples are numbered from 1, in the cohort's order after any filters."
 
 
@@ -38,6 +41,21 @@ def require_for_training(calls: Counts, markers: int, trains: Mask, width: int) 
             raise NoAnswer(_describe_pair(calls, chosen[first], uncleared[shared[first] == 0]))
         is_cleared = (shared + least[:, None] > calls[chosen, None]).any(axis=0)
         uncleared = uncleared[~is_cleared]
+
+
+def chance_of_overlaps(trains: Mask, width: int) -> Steps[Matrix]:
+    """For each training sample, the sum of 1 / (shared markers) over the others, estimated from a few.
+
+    That is the sum of the variances that chance gives its entries. The smallest eighth of its overlaps count
+    as the next, so that a failed sample among the few does not stand for many.
+    """
+    rows = np.flatnonzero(trains)
+    few, parts = rows[np.arange(size := min(_FEW, len(rows))) * len(rows) // size], []
+    for top in range(0, size, width):
+        alone = np.arange(len(trains)) == few[top : top + width, None]
+        parts.append((yield from _calls_at_markers_of(alone))[:, rows])
+    shared = np.sort(np.vstack(parts), axis=0)
+    return np.asarray(dense.total(1 / np.maximum(shared, shared[size // 8])) * len(rows) / size)
 
 
 def calls_by_marker(groups: Mask) -> Steps[Counts]:

@@ -1,6 +1,20 @@
 """Reads which matrix a saved .grm.json describes, whichever version wrote it."""
 
+from collections.abc import Mapping
 from typing import Any
+
+BY_ALL_MARKERS = (
+    "A version before 0.3.1 made this matrix, and divided every pair by the mean variance of all markers. "
+    "If the samples were typed on different chips, their entries can be a third too large. Compute it again."
+)
+
+
+def is_by_all_markers(provenance: Mapping[str, Any]) -> bool:
+    """Whether this is VanRaden's matrix of missing calls by the earlier formula."""
+    plan = provenance.get("plan", {})
+    reducer, has_missing = plan.get("reducer", {}), any(plan.get(side, {}).get("missing") for side in "ab")
+    is_pairwise = has_missing and not reducer.keys() & {"at_mean", "own_variances"}
+    return is_pairwise and reducer.get("kind") == "grm" and reducer.get("method", "vanraden") == "vanraden"
 
 
 def method_in(notes: dict[str, Any]) -> str:

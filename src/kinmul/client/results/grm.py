@@ -26,7 +26,7 @@ from kinmul.analyses.review import LISTED, ChanceEntries, Sample, describe_doubt
 from kinmul.client import facts, undefined_notes
 from kinmul.client.export import pcs, saige, sorting
 from kinmul.client.export.destinations import check_file, open_text, together
-from kinmul.client.export.grm_notes import method_in, options_in
+from kinmul.client.export.grm_notes import BY_ALL_MARKERS, is_by_all_markers, method_in, options_in
 from kinmul.client.export.lines import Column, of_records
 from kinmul.client.tiles import records
 from kinmul.client.tiles.stored import StoredResult
@@ -48,6 +48,7 @@ INDEFINITE = (
     "such as rrBLUP require. If yours does, use --missing mean, or impute the calls first, or keep the "
     "markers that all samples have with --geno 0."
 )
+SPARSE = "Without the entries under its cutoff, it may not be positive semi-definite."
 AT_MEAN = (
     "A missing call counts as twice its marker's frequency, so a sample's entries shrink with its share of "
     "missing calls."
@@ -109,19 +110,7 @@ class _Described(StoredResult):
             )
 
     def _warnings_of_inputs(self) -> list[str]:
-        found = super()._warnings_of_inputs()
-        rescaled = cast(dict[str, Any], self.provenance["plan"]).get("rescaled")
-        if rescaled:
-            factors = " to ".join(dict.fromkeys(f"{factor:.2f}" for factor in rescaled["factors"]))
-            found.append(
-                f"Samples whose entries are on another scale ({rescaled['samples']:,}): "
-                f"{undefined_notes.named(rescaled['rows'], self._named)}. VanRaden's formula divides by the "
-                "mean variance of all markers, and these samples were typed at markers with another "
-                f"variance, as on a smaller chip. So their entries are off by a factor of {factors}. Use "
-                "--method gcta, which scales each marker by itself, or keep the markers that all chips have "
-                "with --geno 0.05, or impute the missing calls."
-            )
-        return found
+        return super()._warnings_of_inputs() + [BY_ALL_MARKERS] * is_by_all_markers(self.provenance)
 
 
 class _Matrix(_Described):
@@ -557,11 +546,11 @@ def _has_missing(result: StoredResult) -> bool:
 
 
 def _may_be_indefinite(result: StoredResult) -> bool:
-    return _has_missing(result) and "between" not in reducer_of(result)
+    return _has_missing(result) and "between" not in reducer_of(result) and result.outline.minimum is None
 
 
-def statement(result: _Described) -> str:
-    """Says which matrix this is, since they are easily mistaken for each other."""
+def statement(result: _Described, cutoff: float | None = None) -> str:
+    """Says which matrix this is. `cutoff` is that with which a whole one is saved, if any."""
     lists, sentences = lists_of(result), [_name_method(result)]
     if names := lists.get("names"):
         unit = "chromosome" if lists.get("by_chromosome") else "group"
@@ -573,6 +562,8 @@ def statement(result: _Described) -> str:
         sentences.append(f"The markers have the weights {_origin(lists['weights'])}.")
     if "at_mean" in reducer_of(result):
         sentences.append(AT_MEAN)
+    if (cutoff, result.outline.minimum) != (None, None) and "between" not in reducer_of(result):
+        return " ".join([*sentences, SPARSE])
     return " ".join([*sentences, *[INDEFINITE] * _may_be_indefinite(result)])
 
 
@@ -614,7 +605,11 @@ def _name_method(result: _Described) -> str:
 
 def _notes(result: _Described, cutoff: float | None) -> dict[str, object]:
     name = _name_of(result)
-    notes: dict[str, object] = {"matrix": statement(result), "method": method_of(result), "cutoff": cutoff}
+    notes: dict[str, object] = {
+        "matrix": statement(result, cutoff),
+        "method": method_of(result),
+        "cutoff": cutoff,
+    }
     if isinstance(result, SparseRelationshipMatrix) and "lists_doubted" in reducer_of(result):
         notes["doubted_by_king"] = [list(map(asdict, pair)) for pair in result._doubted]
     return {**notes, **pcs.notes_of(result), **({"name": name} if name else {})}

@@ -8,6 +8,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from kinmul.client.export.grm_notes import BY_ALL_MARKERS, is_by_all_markers
 from kinmul.client.marker_files import OPTIONS, ByMarker, MarkerOptions
 from kinmul.client.transport.transfer import in_parallel
 from kinmul.client.verify import recheck_grm
@@ -32,6 +33,8 @@ class Formula:
         reducer = notes.get("provenance", {}).get("plan", {}).get("reducer", {})
         recorded = reducer.get("lists", {})
         self.at_mean = given.at_mean or "at_mean" in reducer
+        self._by_all_markers = is_by_all_markers(notes.get("provenance", {}))
+        self.caveats = (BY_ALL_MARKERS,) * self._by_all_markers
         by_chromosome, leave_out = "by_chromosome" in recorded, "leave_out" in recorded
         read_freq, weights, partition = (
             _find(recorded[kind]["file"], option, given.folders, path)
@@ -72,7 +75,12 @@ class Formula:
     def standardisation(self, method: str) -> NDArray[np.float64]:
         lists = self._frequencies, self._weights
         return recheck_grm.standardisation(
-            self._totals, method, *lists, haploid=self._haploid, at_mean=self.at_mean
+            self._totals,
+            method,
+            *lists,
+            haploid=self._haploid,
+            at_mean=self.at_mean,
+            by_all_markers=self._by_all_markers,
         )
 
 

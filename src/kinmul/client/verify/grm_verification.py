@@ -155,7 +155,11 @@ def compare(
             failures.append(failure)
             without_markers[:] = 0
         else:
-            return TOLERANCE, scope_of(method, sparse_from, formula.group), tuple(describe_undefined())
+            return (
+                TOLERANCE,
+                scope_of(method, sparse_from, formula.group),
+                (*formula.caveats, *describe_undefined()),
+            )
     raise failures[0]
 
 
@@ -214,7 +218,7 @@ def compare_between(
         counts[top:][: len(is_nan)] += is_nan.sum(axis=1)
         counts[len(chosen[0]) + left :][: is_nan.shape[1]] += is_nan.sum(axis=0)
     ids = undefined_notes.stacked([each.labels for each in genotypes], (len(chosen[0]), len(chosen[1])))
-    return tuple(undefined_notes.describe_between(counts, ids, sparse=not saved))
+    return *formula.caveats, *undefined_notes.describe_between(counts, ids, sparse=not saved)
 
 
 def _compare_saige_ids(path: Path, source: Source) -> None:

@@ -35,6 +35,7 @@ _FEW_CALLS = 0.05  # a call rate. Dividing by less magnifies the rounding of flo
 _ABOVE_NOISE = 1.25  # times the largest eigenvalue of strangers, from which a component stands out
 _MOST_MISPLACEMENT = 0.05, 0.5  # of its length, and of another's, beyond which loadings are fitted
 _MARKING = 6  # the first version that marks the markers without a loading
+_REPRESENTING = 7  # the first that gives no loading to a marker that an ancestry lacks
 _RIDGE = 4  # samples, by which the regression shrinks a slope
 _BAND = 4096  # samples
 _OTHER_SWEEPS = 9  # at most, beside those of the search for an omitted component
@@ -90,9 +91,10 @@ def read(path: Path, source: Source, onto: Path | None, reading: Reading) -> tup
 def compare(path: Path, saved: Saved, source: Source, progress: Progress | None) -> None:
     """Raises `Corrupt` unless the saved numbers are right."""
     if saved.version is None and saved.values is not None:
-        with contextlib.suppress(Corrupt):
-            compare(path, replace(saved, version=2), source, progress)
-            return
+        for version in (_REPRESENTING, 2) if np.isnan(saved.frequencies).any() else (2,):
+            with contextlib.suppress(Corrupt):
+                compare(path, replace(saved, version=version), source, progress)
+                return
         saved = replace(saved, version=1)
 
     def require(holds: object, fault: str) -> None:
@@ -117,17 +119,19 @@ def compare(path: Path, saved: Saved, source: Source, progress: Progress | None)
     _require_shared_markers(path, cohort, calls, trains)
     known, has_loading = cohort.chosen, counted[cohort.chosen]
     frequencies = saved.frequencies[known][has_loading]
-    require(np.allclose(frequencies, cohort.frequencies[has_loading], 1e-6, 0), "a frequency is wrong")
-    cohort.frequencies[has_loading] = frequencies
+    if np.allclose(frequencies, cohort.frequencies[has_loading], 1e-6, 0):  # or they may have been moved
+        cohort.frequencies[has_loading] = frequencies
     is_counted = saved.version != 1 and (saved.kept_matrix or saved.trains.sum() <= _PAIRS_COUNTED)
     matrix = _Relationships(cohort, trains, calls, is_counted=bool(is_counted))
     # `matrix` takes a haploid call for two alleles, so it is twice the true one.
     vectors, values = scores[trains], saved.values * (2 if is_haploid(source.steps) else 1)
     require(np.allclose(vectors.T @ vectors, np.eye(len(values)), 0, TOLERANCE), "they are not orthonormal")
     require((np.diff(values) <= 0).all() and values[-1] > 0, "the eigenvalues are not in order")
-    loadings, are_changed = matrix.loadings(vectors, values, marks=marks)
+    loadings, are_changed = matrix.loadings(vectors, values, max(saved.version or 0, marks * _MARKING))
     is_marked_rightly = not counted[~known].any() and np.array_equal(has_loading, ~np.isnan(loadings[:, 0]))
     require(is_marked_rightly, "the wrong markers have loadings")
+    allowed = TOLERANCE * (matrix.centres is not cohort.frequencies)
+    require(np.allclose(frequencies, matrix.centres[has_loading], 1e-6, allowed), "a frequency is wrong")
     require(_near(saved.loadings[known], np.nan_to_num(loadings)), "a loading or an eigenvalue is wrong")
     images = projected[trains] + matrix.correction(vectors) / values
     if are_changed or _has_few_calls(calls[trains], cohort.source):  # they magnify the loadings' rounding
@@ -187,16 +191,15 @@ def spans_components(source: Source, designs: Floats, trains: NDArray[np.bool_])
     """
     whole = _Cohort(source, np.zeros(source.markers), None)
     return any(
-        _spans(whole.of_training(trains, known_only=marks), designs, trains, marks=marks)
-        for marks in ([True, False] if (whole.calls() < source.markers).any() else [True])
+        _spans(whole.of_training(trains, known_only=version >= _MARKING), designs, trains, version)
+        for version in (
+            [_REPRESENTING, _MARKING, 2] if (whole.calls() < source.markers).any() else [_MARKING]
+        )
     )
 
 
-def _spans(cohort: "_Cohort", designs: Floats, trains: NDArray[np.bool_], *, marks: bool) -> bool:
-    """Makes the test of `spans_components`.
-
-    Without `marks` every marker has a loading, as in stored results of earlier versions.
-    """
+def _spans(cohort: "_Cohort", designs: Floats, trains: NDArray[np.bool_], version: int) -> bool:
+    """Makes the test of `spans_components`, with the loadings of this version of the analysis."""
     source, calls = cohort.source, cohort.calls()
     ways = [False, True] if trains.sum() > _PAIRS_COUNTED else [True]
     trains, others = trains & (calls > 0), ~trains & (calls > 0)
@@ -207,7 +210,8 @@ def _spans(cohort: "_Cohort", designs: Floats, trains: NDArray[np.bool_], *, mar
         matrix = _Relationships(cohort, trains, calls, is_counted=is_counted)
         values, mixtures = np.linalg.eigh(basis[trains].T @ (images := matrix.times(basis[trains])))
         values, scores, images = values[:0:-1], basis @ mixtures[:, :0:-1], images @ mixtures[:, :0:-1]
-        projected = cohort.project(matrix.loadings(scores[trains], values, marks=marks)[0])[others]
+        loadings, _ = matrix.loadings(scores[trains], values, version)
+        projected = _Cohort(source, matrix.centres, None).project(loadings)[others]
         is_placed = ~np.isnan(projected[:, 0])
         if (
             _near(images / values, scores[trains], TOLERANCE)  # mixing close components adds their residuals
@@ -225,6 +229,7 @@ class _Relationships:
         self, cohort: "_Cohort", trains: NDArray[np.bool_], calls: NDArray[np.int64], *, is_counted: bool
     ) -> None:
         self._cohort, self._trains, self._calls = cohort, trains, calls[trains, None]
+        self.centres = cohort.frequencies  # the frequencies that go with `loadings`, which may move them
         self.correction = _correction(cohort, trains, calls, is_counted=is_counted)
 
     def by_marker(self, vectors: Floats) -> Floats:
@@ -235,34 +240,56 @@ class _Relationships:
     def times(self, vectors: Floats) -> Floats:
         return np.asarray(self._projected(self.by_marker(vectors)) + self.correction(vectors))
 
-    def loadings(self, vectors: Floats, values: Floats, *, marks: bool) -> tuple[Floats, bool]:
+    def loadings(self, vectors: Floats, values: Floats, version: int) -> tuple[Floats, bool]:
         """Returns the loadings that docs/pca.md defines, and whether any is no plain sum.
 
-        With `marks`, some may be NaN.
+        From the version `_MARKING` on, some may be NaN.
         """
         cohort, count, summed = self._cohort, len(vectors), self.by_marker(vectors) / values
         noise = np.square(1 + np.sqrt(count * (np.square(vectors) / self._calls).sum(axis=0)))
         misses = np.linalg.norm(self._projected(summed) - vectors, axis=0)
         limits = np.where(values > _ABOVE_NOISE * noise, *_MOST_MISPLACEMENT)
-        called = cohort.totals_among(self._trains)[0]
+        called, marks = cohort.totals_among(self._trains)[0], version >= _MARKING
+        is_strong = (values > _ABOVE_NOISE * noise) & (version >= _REPRESENTING)
+        lacked = self._lacked(vectors[:, is_strong], called)
         misplaces = (misses > limits).any() or (marks and _has_unusual_markers(cohort, called))
+        misplaces |= lacked.mean() > _MOST_MISPLACEMENT[0]
         if not misplaces or count <= 1 + len(values):
             unusual = marks & (20 * np.abs(called * len(called) - called.sum()) > called.sum())
-            if unusual.any():
+            if unusual.any() or lacked.any():
                 summed[unusual] *= called.mean() / called[unusual, None]
-                summed[~_have_enough(called)] = np.nan
-            return summed, bool(unusual.any())
+                summed[lacked | ~_have_enough(called)] = np.nan
+            return summed, bool(unusual.any() or lacked.any())
         basis, weights = (
             np.linalg.qr(np.column_stack([np.ones(count), vectors]))[0],
             np.zeros((len(self._trains), 1 + len(values))),
         )
         weights[self._trains] = basis / basis[0, 0]
-        fits = _have_enough(called) | (not marks)
+        fits = (_have_enough(called) & ~lacked) | (not marks)
         variances = (2 * cohort.frequencies * (1 - cohort.frequencies))[fits]
         slopes = np.full((len(fits), len(values)), np.nan)
         slopes[fits] = ancestry.fit(cohort.at(fits).source, weights)[1:].T
         slopes[fits] /= np.sqrt(np.where(variances > 0, variances, np.inf))[:, None]
-        return slopes / np.nansum(cohort.project(slopes)[self._trains] * vectors, axis=0), True
+        slopes /= np.nansum(cohort.project(slopes)[self._trains] * vectors, axis=0)
+        if lacked.mean() > _MOST_MISPLACEMENT[0]:
+            p, along = cohort.frequencies, is_strong * vectors.mean(axis=0) / np.nanmean(slopes**2, axis=0)
+            self.centres = (p - np.sqrt(p * (1 - p) / 2) * np.nan_to_num(slopes @ along)).clip(
+                p / 2, (1 + p) / 2
+            )
+            slopes *= np.sqrt(self.centres * (1 - self.centres) / np.where(p % 1, p * (1 - p), 1))[:, None]
+        return slopes, True
+
+    def _lacked(self, strong: Floats, called: Floats) -> NDArray[np.bool_]:
+        """Whether each marker's called training samples lie to one side of a component, or do not span it."""
+        if not strong.size:
+            return np.zeros(len(called), bool)
+        x, spread = strong * np.sqrt(len(strong)), np.zeros((len(self._trains), 2 * strong.shape[1]))
+        spread[self._trains] = both = np.hstack([x, x * x])
+        sums = sum(self._cohort.each(lambda rows, codes: recheck_pca.sums_over_calls(codes.T, spread[rows])))
+        gaps = sums / called[:, None] - both.mean(axis=0)
+        beyond_chance = np.abs(gaps) > 4 * np.outer(np.sqrt(1 / called - 1 / len(x)), both.std(axis=0))
+        shifts, excesses = np.hsplit(gaps * beyond_chance, 2)
+        return np.asarray(((np.abs(shifts) > 0.05) | (excesses < -0.25)).any(axis=1))
 
     def _projected(self, loadings: Floats) -> Floats:
         return np.asarray(self._cohort.times(loadings)[self._trains] / self._calls)

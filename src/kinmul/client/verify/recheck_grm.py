@@ -28,9 +28,10 @@ def standardisation(
     *,
     haploid: bool = False,
     at_mean: bool = False,
+    by_all_markers: bool = False,
 ) -> NDArray[np.float64]:
-    """Returns, for each marker, the mean to take from its genotypes, their factor, and its weight if it
-    counts.
+    """Returns four numbers for each marker: the mean to take from its genotypes, their factor, its weight if
+    it counts, and what it adds to a pair's divisor. `by_all_markers` is VanRaden's formula before 0.3.1.
     """
     called, copies = totals
     frequency, other = np.array([copies, 2 * called - copies]) / np.maximum(2 * called, 1)
@@ -41,12 +42,16 @@ def standardisation(
     weight = (
         np.ones(len(called)) if weights is None else np.where(weights > 0, weights / weights.max() + _TINY, 0)
     )
+    relative = 1.0
     if method == "vanraden":
-        variance = np.full_like(variance, weight @ variance / (weight @ is_known or 1))
+        usual = weight @ variance / (weight @ is_known or 1)
+        relative = 1.0 if by_all_markers else variance / (usual or 1)
+        variance = np.full_like(variance, usual)
         weight = weight * is_known if at_mean else weight
     elif method == "gcta":
         weight = weight * (variance > 0)
-    return np.stack([2 * frequency, np.sqrt(weight / np.where(variance > 0, variance, np.inf)), weight])
+    factor = np.sqrt(weight / np.where(variance > 0, variance, np.inf))
+    return np.stack([2 * frequency, factor, weight, weight * relative])
 
 
 def relationships(
@@ -60,7 +65,7 @@ def relationships(
     sums, weights, shared = np.zeros((3, len(rows), len(columns)))
     for at in range(0, rows.shape[1], _SLAB_BYTES):
         some = standardisation[:, 4 * at : 4 * (at + _SLAB_BYTES)]
-        mean, factor, weight = some[:, used := np.flatnonzero(some[2])]
+        mean, factor, _, weight = some[:, used := np.flatnonzero(some[2])]
         if not len(used):
             continue
         a, b = (_codes(side[:, at : at + _SLAB_BYTES]).take(used, axis=1) for side in (rows, columns))
@@ -71,8 +76,7 @@ def relationships(
         else:
             shared += (both := in_a.astype("f4") @ in_b.astype("f4").T)
             weights += both if (weight == 1).all() else in_a * weight @ in_b.T
-    with np.errstate(invalid="ignore"):
-        return sums / weights, shared
+    return sums / np.where(weights > 0, weights, np.nan), shared
 
 
 def _codes(packed: NDArray[np.uint8]) -> NDArray[np.uint8]:

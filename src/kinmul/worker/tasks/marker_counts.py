@@ -58,10 +58,12 @@ def given(context: JobContext, counts: bytes, markers: range) -> tuple[terms.Giv
     counted = terms.that_count(
         counts, reducer.method, terms.Given(frequencies), at_mean=bool(reducer.at_mean)
     )
+    if weights is None and reducer.own_variances:
+        weights = np.ones(len(markers))
     if weights is not None:
         counted &= weights > 0
         weights = np.ldexp(np.where(counted, weights, 0), rounding.weight_bits or 0)
-    return terms.Given(frequencies, weights, lifted=bool(reducer.lists or reducer.at_mean)), counted
+    return terms.Given(frequencies, weights, lifted=reducer.is_lifted), counted
 
 
 def _tested(context: JobContext, sides: Sequence[bytes]) -> bytes:
@@ -82,7 +84,7 @@ def _tested(context: JobContext, sides: Sequence[bytes]) -> bytes:
     counts = tables[0] + tables[1] if sides[1:] else tables[0]
     if rounding and rounding.mean_bits is not None:
         sound &= 2.0**-rounding.fraction_bits / 2 + 2.0**-rounding.mean_bits / 2 < MOST_ERROR
-    if rounding and not (reducer.lists or reducer.at_mean):  # otherwise the checkers `require_divisors`
+    if rounding and not reducer.has_divisors:  # otherwise the checkers `require_divisors`
         varies = counts[:, :2].any(axis=1) & counts[:, 1:3].any(axis=1)
         counted = varies.sum() if reducer.method == "gcta" else plan.markers
         sound &= bool(counted == (rounding.markers or plan.markers)) and not rounding.divisors

@@ -108,11 +108,13 @@ def limbs_of(context: JobContext, counts: bytes, markers: range) -> list[Terms]:
         "the maker's variance", lambda: np.array(reducer.variance(of_all))
     )
     own, lists, bits = of_all[span].astype(np.int64), context.marker_lists.at(span), rounding.weight_bits or 0
+    lists = reducer.with_weights(lists, len(own))
     if lists.weights is not None:
         lists = lists._replace(weights=lists.weights * reducer.counted(own, lists))
     limbs = rounding.limbs(reducer.terms_of_some(own, float(variance), lists, bits))
     if rounding.of_weights:
-        limbs[len(rounding.bounds) :] = rounding.of_weights.limbs(reducer.weight_terms(own, lists, bits))
+        weights = reducer.weight_terms(own, float(variance), lists, bits)
+        limbs[len(rounding.bounds) :] = rounding.of_weights.limbs(weights)
     return limbs
 
 

@@ -74,7 +74,8 @@ def _matrices_are_right(
     ):
         tile = tile._replace(markers=rounding.markers or tile.markers, products=list(products))
         if divisor and rounding.variance:
-            scale = scale._replace(weight=divisor.weight, factor=divisor.variance / rounding.variance)
+            factor = 1 if reducer.own_variances else divisor.variance / rounding.variance
+            scale = scale._replace(weight=divisor.weight, factor=factor)
         if not reductions.relationships(own, tile, reducer.minimum, scale, recounted):
             return False
     return True

@@ -117,12 +117,14 @@ async def _unsampled(
     def of_weights(limb: int) -> NDArray[np.int32]:
         weights, own = given()[0].weights, rounding.of_weights
         assert weights is not None and own
+        if reducer.own_variances and rounding.variance:
+            weights = weights * terms.variances(counts, given()[0]) / rounding.variance
         whole = np.rint(np.ldexp(weights, rounding.fraction_bits)).astype(np.int64)
         return terms.of_each_call(terms.digit(whole, place=limb, places=len(own.bounds), bits=own.limb_bits))
 
     def over(make: Callable[[], NDArray[np.int32]], group: int | None = None) -> Required:
         def expected(left: Sketch, right: Sketch) -> list[int]:
-            if reducer.lists or reducer.at_mean:
+            if reducer.has_divisors:
                 context.kept("the check's divisors", partial(marker_counts.require_divisors, context, of_all))
             if (groups := context.marker_lists.groups) is None:
                 return terms.expected(left, right, make())
@@ -131,7 +133,7 @@ async def _unsampled(
         return Required((each, each), expected)
 
     sums = [partial(of_terms, limb) for limb in range(len(rounding.bounds))]
-    if has_missing and reducer.described.weights:
+    if has_missing and reducer.has_weights:
         assert rounding.of_weights
         sums += [partial(of_weights, limb) for limb in range(len(rounding.of_weights.bounds))]
     if has_missing and (reducer.is_grouped or rounding.markers not in (None, plan.markers)):

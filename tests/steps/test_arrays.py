@@ -1,0 +1,74 @@
+"""A PCA of arrays that differ by ancestry, or that share few markers."""
+
+import numpy as np
+import pytest
+
+from kinmul.analyses.steps import pca
+from kinmul.analyses.steps.interface import NoAnswer
+from tests.steps.local import Pca, run
+
+
+def two_populations(sizes, markers, drift):
+    rng = np.random.default_rng(0)
+    common, size = rng.uniform(0.1, 0.9, markers), 1 / drift - 1
+    frequencies = rng.beta(common * size, (1 - common) * size, (2, markers))
+    return rng.binomial(2, frequencies.repeat(sizes, axis=0)).astype(np.uint8)
+
+
+def planned(components, trains):
+    return pca.Pca.of(components, trains, pca.PASSES).as_planned(has_missing=True)
+
+
+@pytest.mark.parametrize(
+    ("sizes", "fully_typed"), [((150, 150), 0), ((150, 150), 30), ((540, 60), 0)], ids=["half", "most", "few"]
+)
+def test_an_ancestry_that_trained_on_a_small_array_is_projected_onto_itself(sizes, fully_typed):
+    """The last forty are of that ancestry too, but have all markers and do not train."""
+    calls, (first, end) = two_populations([sizes[0], sizes[1] + 40], 12_000, 0.1), np.cumsum(sizes)
+    calls[first + fully_typed : end, 4000:] = 3
+    answer = run(planned(2, np.arange(len(calls)) < end), calls)
+    others, own, projected = (each.mean() for each in np.split(answer.by_sample[:, 1], [first, end]))
+    assert (projected - others) / (own - others) == pytest.approx(1, abs=pca.MOST_MISPLACEMENT)
+    assert np.array_equal(np.isnan(answer.by_marker[:, 0]), np.arange(12_000) >= 4000)
+
+
+@pytest.mark.parametrize("on_small_array", [0, 0.5])
+def test_markers_keep_their_loadings_if_calls_are_missing_regardless_of_ancestry(on_small_array):
+    calls, rng = two_populations([360, 40], 6000, 0.1), np.random.default_rng(1)
+    calls[rng.random(calls.shape) < 0.02] = calls[rng.random(400) < on_small_array, 2000:] = 3
+    assert np.isnan(run(planned(3, np.ones(400, bool)), calls).by_marker[:, 0]).mean() < 0.001
+
+
+def two_arrays(shared, on_second, drift=0.01):
+    calls = two_populations([150, 150], 10_000 - shared, drift)
+    calls[~on_second, 5000:] = calls[on_second, : 5000 - shared] = 3
+    return calls
+
+
+@pytest.mark.parametrize("keeps_matrix", [False, True])
+@pytest.mark.parametrize("every", [2, 20])
+def test_components_that_are_the_noise_of_small_overlaps_are_refused(every, keeps_matrix):
+    analysis = Pca(components=3, keeps_matrix=keeps_matrix).as_planned(has_missing=True)
+    with pytest.raises(NoAnswer, match=r"so few called markers that component 1 may be chance.*; analyse"):
+        run(analysis, two_arrays(20, np.arange(300) % every == 0))
+
+
+def test_the_components_above_that_noise_can_be_had():
+    calls, everybody = two_arrays(100, np.arange(300) % 2 == 0, drift=0.2), np.ones(300, bool)
+    with pytest.raises(NoAnswer, match=r"component 2 may be chance.*--pcs 1,"):
+        run(planned(3, everybody), calls)
+    assert (
+        np.corrcoef(run(planned(1, everybody), calls).by_sample[:, 1], np.arange(300) < 150)[0, 1] ** 2 > 0.9
+    )
+
+
+def test_arrays_that_share_a_tenth_of_their_markers_and_a_failed_sample_are_not_refused():
+    calls = two_arrays(500, np.arange(300) % 2 == 0, drift=0.02)
+    calls[0, np.arange(calls.shape[1]) % 20 > 0] = 3
+    scores = run(planned(10, np.ones(300, bool)), calls).by_sample[:, 1:]
+    assert max(np.corrcoef(each, np.arange(300) < 150)[0, 1] ** 2 for each in scores.T) > 0.8
+
+
+def test_no_result_of_the_earlier_rules_is_reused_and_no_earlier_worker_gets_the_new_ones():
+    earlier = Pca(version=pca.SHARING_MARKERS)
+    assert (earlier.protocol, earlier.as_planned(has_missing=True).protocol) == (20, 21)
