@@ -5,6 +5,7 @@ import json
 import pickle
 import shutil
 import subprocess
+import warnings
 from dataclasses import replace
 from pathlib import Path
 
@@ -310,3 +311,28 @@ def test_verify_says_which_matrix_it_has_checked(run, client):
     assert scope == f"all entries of the matrix {name} by --method gcta"
     kinmul.grm("a.bed", "b.bed", client, sparse=0.1).save("x.tsv")
     assert "from 0.1 up" in kinmul.verify("x.tsv", "a.bed", "b.bed").scope
+
+
+@pytest.mark.parametrize(
+    "options", [{}, {"missing": "mean", "method": "vanraden", "weights": np.arange(12.0)}]
+)
+def test_a_matrix_of_far_more_samples_than_markers_is_semi_definite(client, tmp_path, options):
+    calls = study(1500, 12, missing=0.01 * bool(options)).calls
+    (matrix := kinmul.grm(as_array(calls), client=client, **options)).save(tmp_path / "a")
+    wanted, _ = by_formula(
+        calls, None, options.get("method", "gcta"), weights=options.get("weights"), mean=True
+    )
+    assert_matrix(matrix[:], wanted)
+    assert np.linalg.eigvalsh(matrix[:])[0] > -1500 * 2.0**-38
+    kinmul.verify(tmp_path / "a.grm.bin", as_array(calls), weights=options.get("weights"))
+
+
+@pytest.mark.parametrize("options", [{"maf": 0.01}, {"exclude": [f"rs{at}" for at in range(200, 300)]}])
+def test_a_chromosome_that_the_filters_empty_is_named(client, tmp_path, options):
+    (data := study(30, 300)).calls[:, 200:] = 0
+    bed = write(data, tmp_path / "a.bed")
+    for given in bed, client.upload(bed):
+        with pytest.warns(UserWarning, match="they get no matrix: 3.$"):
+            assert list(kinmul.grm(given, client=client, loco=True, **options)) == ["not1", "not2"]
+    with warnings.catch_warnings(action="error", category=UserWarning):
+        kinmul.grm(bed, client=client, loco=True, chr="1,2")

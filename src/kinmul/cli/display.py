@@ -69,7 +69,7 @@ class Terminal(Monitor):
 
     def uploading(self, *sources: Source) -> AbstractContextManager[Progress]:
         for source in sources:
-            for line in changes(source):
+            for line in () if source.temporary else changes(source):  # whose rows are no samples
                 remark(line)
         doing = ("filter" if isinstance(source, StoredSource) else "upload" for source in sources)
         return bar(

@@ -21,7 +21,7 @@ from kinmul.analyses import marker_lists
 from kinmul.analyses.marker_lists import GROUP_NAME, MOST_NUMBERS, Lists
 from kinmul.data import history
 from kinmul.data.cohorts.absent_steps import ADDED_SITES
-from kinmul.data.cohorts.chromosomes import whole_names
+from kinmul.data.cohorts.chromosomes import emptied, whole_names
 from kinmul.data.cohorts.source import Source
 from kinmul.data.formats import frames
 from kinmul.data.labels import UNNAMED, Marker, counts_first, label_text, same_alleles
@@ -284,8 +284,10 @@ class MarkerOptions:
         names = whole_names(source)
         return [names[marker.chromosome].removeprefix("chr") for marker in source.labels.markers or ()]
 
-    def unused_groups(self, matched: Matched) -> list[str]:
-        """Returns the groups that the user has named, and of which no marker is used."""
+    def unused_groups(self, matched: Matched, source: Source) -> list[str]:
+        """Returns the chromosomes, or the groups that the user has named, of which no marker is used."""
+        if self.by_chromosome:
+            return emptied(source)
         lines = (each for lines in self.given["groups"]._by_id.values() for each in lines if each.number > 1)
         start = "not" * self.leave_out
         return sorted(

@@ -5,6 +5,7 @@ import os
 import warnings
 from collections.abc import Callable
 from dataclasses import replace
+from itertools import takewhile
 from pathlib import Path
 from typing import TYPE_CHECKING, Unpack
 
@@ -90,7 +91,8 @@ class Quality:
     def summary(self) -> str:
         """A few sentences on what the filters left, and on the samples and markers that stand out."""
         found, last = self._findings.reports, self._findings.steps[-1]
-        dropped = {what: count for step in self._findings.steps for what, count in step.counts.items()}
+        own = takewhile(lambda step: step.step != "stored", reversed(self._findings.steps))
+        dropped = {what: count for step in reversed(list(own)) for what, count in step.counts.items()}
         lines = [f"{last.samples:,} samples and {last.markers:,} markers"]
         lines[0] += f" are left ({describe(dropped)})." if dropped else "."
         for what, report, option in (("Samples", "smiss", "mind"), ("Markers", "vmiss", "geno")):

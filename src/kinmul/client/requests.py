@@ -186,7 +186,7 @@ def request_grm(
 
     def match(sources: Sequence[Source]) -> None:
         fields["marker_lists"] = markers.request(matched := markers.match(sources))
-        if "groups" in markers.given and (unused := markers.unused_groups(matched)):
+        if markers.has_groups and (unused := markers.unused_groups(matched, sources[0])):
             monitor.note(
                 f"No marker is left of these groups, so they get no matrix: {', '.join(unused[:20])}."
             )

@@ -1,7 +1,7 @@
 """Finds the words of --absent with which `verify` reads each file.
 
 A stored cohort and each of its batches may have had a word of its own, so the result's provenance supplies
-them. It is read by what was filled in, which also serves for results of versions that guessed.
+them. Where it records no word, as for a batch or in versions that guessed, what was filled in shows it.
 """
 
 from collections.abc import Sequence
@@ -62,9 +62,11 @@ def _from_steps(recorded: Sequence[Sequence[Step]], cohorts: int, batches: int) 
     for steps, others in list(zip(recorded, reversed(recorded), strict=True))[:cohorts]:
         filled = {what for step in steps if step.step in (ABSENT, ADDED_SITES) for what in step.counts}
         is_aligned = any(step.step == "align" for step in steps)
-        word = _word(filled, is_needed=is_aligned or declared_word(steps) is not None)
-        on_reading.append(word)
-        on_aligning.append("missing" if is_aligned and FILLED_SITES not in filled else word)
+        declared = [word for step in steps if (word := declared_word([step]))]
+        inferred = _word(filled, is_needed=is_aligned)
+        on_reading.append(declared[0] if declared else inferred)
+        unfilled = is_aligned and FILLED_SITES not in filled
+        on_aligning.append(declared[-1] if declared else "missing" if unfilled else inferred)
         of_other = next((step.counts for step in reversed(others) if step.step == "align"), {})
         lacked = "dropped_unshared" in of_other
         guessed |= was_filled_by_guess(steps) or (is_aligned and lacked and not declared_word(steps))

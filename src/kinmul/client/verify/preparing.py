@@ -129,7 +129,8 @@ def read(prepared: Prepared, record: Record, *, autosomal: bool) -> tuple[Prepar
     No step records --all-chromosomes. It shows in that the result has more markers than the default leaves.
     """
     a, b, reading = prepared.a, prepared.b, prepared.reading
-    if not autosomal or reading.autosomes_if_known or reading.autosomes:
+    is_recorded = reading.onto_loadings and any(record.sides)  # by a step, if X was left out
+    if not autosomal or reading.autosomes_if_known or reading.autosomes or is_recorded:
         return prepared, read_inputs(a, b, reading)
     try:
         sources = read_inputs(a, b, replace(reading, autosomes_if_known=True))
@@ -323,7 +324,8 @@ class _Replay:
     def _list(self, option: str, step: Step) -> NameList | Path | None:
         """Returns the user's list, or a file of the recorded name. The record has only that name."""
         given: NameList | None = getattr(self._given, option)
-        is_for_another_step = given and given.file != step.value and given.file in self._values[option]
+        # A batch's list has no recorded name, so a given list is that one, unless it has this step's name.
+        is_for_another_step = given and given.file != step.value and {given.file, None} & self._values[option]
         if step.value and (not given or is_for_another_step):
             for path in (folder / Path(str(step.value)).name for folder in self._folders):
                 if path.is_file():

@@ -26,7 +26,7 @@ SENTENCES: dict[str, tuple[str, str]] = {
     "not-chr": ("The markers on the chromosomes {value} were left out", "--not-chr {value}"),
     "extract": ("Only the markers on a list were kept", "--extract"),
     "exclude": ("The markers on a list were left out", "--exclude"),
-    "autosomes": ("Only autosomal markers were kept", "--autosomes"),
+    "autosomes": ("Only autosomal markers were kept", ""),  # most analyses do so without an option
     "drop-unusable": ("Markers without biallelic hard calls were left out", "--drop-unusable"),
     "mind": ("Samples with a missing call rate above {value} were left out", "--mind {value}"),
     "geno": ("Markers with a missing call rate above {value} were left out", "--geno {value}"),

@@ -141,6 +141,14 @@ def whole_names(source: Source) -> dict[str, str]:
     return {each: firsts[key] for each, key in keys.items()}
 
 
+def emptied(source: Source) -> list[str]:
+    """The chromosomes of which the filters have left no marker, although none asked for that."""
+    declared, left_out = recorded_autosomes(source.steps), source.left_out
+    kept = {whole_chromosome(normalised(each, declared)) for each in plink_names(source)}
+    touched = (left_out.positions.keys() - left_out.chromosomes) | left_out.emptied
+    return sorted(each for each in touched if whole_chromosome(normalised(each, declared)) not in kept)
+
+
 def needed_pedigree(source: Source) -> str | None:
     """What the service is told. Sexes matter only on X and Y, so without those they are not sent."""
     pedigree = source.labels.pedigree

@@ -45,7 +45,13 @@ def filter_by_calls(sources: Sequence[Source], reading: Reading, kinds: Kinds | 
         numbers = [Marker(str(column), "", 0, "", "") for column in range(len(kept))]
         sources = [replace(source, labels=replace(source.labels, markers=numbers)) for source in sources]
     noted = (source.noting(step._replace(samples=source.samples) for step in steps) for source in sources)
-    return [source.take(columns) for source in noted]
+    return [_at(source, columns) for source in noted]
+
+
+def _at(source: Source, columns: list[int]) -> Source:
+    kept = source.take(columns)
+    before, after = ({marker.chromosome for marker in each.labels.markers or ()} for each in (source, kept))
+    return replace(kept, left_out=kept.left_out._replace(emptied=frozenset(before - after)))
 
 
 def _how_counted(sources: Sequence[Source], reading: Reading) -> Iterator[Step]:

@@ -30,6 +30,9 @@ class LeftOut(NamedTuple):
     positions: Mapping[str, Sequence[int]] = {}  # by chromosome, unless that went for being no autosome
     chromosomes: frozenset[str] = frozenset()  # that went wholly
     unusable: Sequence[Marker] = ()  # of a file of variant sites
+    emptied: frozenset[str] = (
+        frozenset()
+    )  # the chromosomes of which --geno, --hwe and --maf have left no marker
 
 
 @dataclass(frozen=True, kw_only=True)
