@@ -10,13 +10,25 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1081 | [If the ledger has outgrown its memory, a block that goes blank is noticed only after some minutes](N1081-a-block-goes-blank-under-the-running-ledger.md) | a testing model |
 | R2621 | [Mixed traffic on one-core workers takes about twice as long as in 0.2.0](R2621-mixed-traffic-is-slower-than-in-0-2-0.md) | a run on 600 workers |
 | N2693 | [A matrix's frequencies and weights count against no quota](N2693-marker-lists-escape-the-quota.md) | a testing model |
-| N2694 | [With far more samples than markers, rounding takes an eigenvalue below rrBLUP's limit](N2694-rounding-can-make-a-matrix-of-few-markers-indefinite.md) | a testing model |
 | N1424 | [One stalled worker can make a job of a fraction of a second take half as long again](N1424-a-stall-costs-a-short-job-over-a-quarter.md) | a reviewing model |
 
 ## Settled
 
 | | bug | found by |
 | --- | --- | --- |
+| N2866 | [Examples and a limit of the manual are wrong](N2866-the-manuals-examples-fail.md) | a testing model |
+| N2865 | [A PCA's paragraph claims two machines on one](N2865-a-paragraph-claims-two-machines.md) | a testing model |
+| N2864 | [`project` and `qc` print false counts](N2864-project-and-qc-print-false-counts.md) | a testing model |
+| N2863 | [The paragraph names `--autosomes`, which `kinship`, `grm` and `pca` refuse](N2863-the-paragraph-names-an-option-that-is-refused.md) | a testing model |
+| N2862 | [A sparse matrix advises `--missing mean` to become semi-definite](N2862-a-sparse-matrix-gives-false-advice.md) | a testing model |
+| N2861 | [`verify` forgets `--all-chromosomes` of a projection](N2861-verify-forgets-all-chromosomes-of-a-projection.md) | a testing model |
+| N2860 | [`verify` forgets `--absent merged` if no site was added](N2860-verify-forgets-merged.md) | a testing model |
+| N2859 | [`verify` takes a batch's list for the upload's](N2859-verify-takes-a-batchs-list-for-the-uploads.md) | a testing model |
+| N2858 | [A PCA of two arrays that share few markers is all noise](N2858-a-pca-of-small-overlaps-is-noise.md) | a testing model |
+| N2857 | [`project` misplaces an ancestry that trained on a small array](N2857-project-misplaces-an-ancestry-of-a-small-array.md) | a testing model |
+| N2856 | [The default matrix of complete calls has an eigenvalue under rrBLUP's limit](N2856-a-matrix-of-complete-calls-is-indefinite.md) | a testing model |
+| N2855 | [VanRaden's matrix inflates the pairs across two chips](N2855-vanraden-inflates-pairs-across-two-chips.md) | a testing model |
+| N2694 | [With far more samples than markers, rounding takes an eigenvalue below rrBLUP's limit](N2694-rounding-can-make-a-matrix-of-few-markers-indefinite.md) | a testing model |
 | N2912 | [After a damaged commit log was accepted, later damage to it passes unseen](N2912-an-accepted-commit-log-is-not-guarded.md) | a testing model |
 | N2911 | [After damage was accepted, a lost row's key leads to somebody else's row](N2911-an-accepted-blocks-keys-lead-to-new-rows.md) | a testing model |
 | N2910 | [A spare file of the log switches the commit log's guard off](N2910-a-spare-log-file-blinds-the-guard.md) | a testing model |
