@@ -10,6 +10,7 @@ from psycopg.conninfo import make_conninfo
 
 from kinmul.config import External, Node
 from kinmul.coordinator import maintenance
+from kinmul.data.chunks import digest
 from kinmul.integrity import accepting, agreement, deletions, marks
 from kinmul.ledger import connect, reconciling
 from kinmul.ledger.connect import short_connection
@@ -321,3 +322,17 @@ async def test_an_interrupted_backup_leaves_a_private_folder_and_the_earlier_sna
     await sites[1].restore(archive)
     [cohort] = sites[1].desk.server.sql("SELECT id FROM cohorts")
     assert await sites[1].objects(cohort) == 2
+
+
+async def test_segments_that_were_packed_in_the_lost_time_are_found(site: Site):
+    """N2913. The pack has them in another order than that of their tiles."""
+    job, sql = await site.unarchived_table(), site.desk.server.sql
+    parts = [b"pairs" * (1 + number) for number in range(site.unarchived())]
+    assert len(parts) > 1
+    for tile, part in zip(sql("SELECT tile FROM unarchived_segments ORDER BY tile"), parts, strict=True):
+        sql(f"UPDATE segments SET digest = '{digest(part)}', size_bytes = {len(part)} WHERE tile = {tile}")
+    for pack in b"".join(reversed(parts)), b"of an earlier attempt":
+        await site.store.put(keys.table_tile(job, digest(pack)), pack)
+    await go_back(site, "ledger")
+    await accept(site)
+    assert [await site.store.get(keys.table_tile(job, digest(part))) for part in parts] == parts

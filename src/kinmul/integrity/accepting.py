@@ -8,12 +8,12 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from kinmul.config import Config
-from kinmul.integrity import agreement, claims, deletions, marks
+from kinmul.integrity import agreement, claims, deletions, lost_packs, marks
 from kinmul.ledger import reconciling, schema
 from kinmul.ledger.access import withdrawals
 from kinmul.ledger.connect import short_connection
 from kinmul.ledger.marks import Marks
-from kinmul.ledger.records.scrubbing import SUSPECT_ALL
+from kinmul.ledger.records import scrubbing
 from kinmul.ledger.replicas import rewriting
 from kinmul.store import short_loop
 from kinmul.store.client import Store
@@ -52,7 +52,7 @@ async def _accept(config: Config, keep_access: bool, ledger: Marks, store: Store
         with short_connection(config, _DEADLINE_S) as connection:
             schema.require_current(connection)
             if loss.of_store:
-                connection.execute(SUSPECT_ALL.encode())
+                scrubbing.suspect_all(config)
             if loss.of_ledger:
                 await _follow_the_store(config, connection, loss.at.ledger, done)
             if loss.of_ledger and not keep_access:
@@ -68,7 +68,7 @@ async def _accept(config: Config, keep_access: bool, ledger: Marks, store: Store
 async def _follow_the_store(
     config: Config, connection: reconciling.Connection, ledger: str, done: Accepted
 ) -> None:
-    """Repeats the deletions of the lost time, and has what was stored in it erased."""
+    """Repeats the deletions of the lost time, has its uploads erased, and finds what it has archived."""
     store = Store(config)
     deleted, restarted = await deletions.among(store, reconciling.prefixes(connection))
     done.deleted = [prefix for prefix in deleted if prefix not in restarted]
@@ -81,3 +81,4 @@ async def _follow_the_store(
         if not is_shared:
             done.erased_after_s = GRACE_SHARE * config.policy.erase_within_s
             reconciling.discard(connection, done.unknown, done.erased_after_s)
+    await lost_packs.unpack(connection, store)

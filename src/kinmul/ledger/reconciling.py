@@ -61,6 +61,13 @@ INSERT INTO tombstones (prefix, due_at)
 SELECT unnest(%(prefixes)s::text[]), now() + make_interval(secs => %(after_s)s) ON CONFLICT DO NOTHING
 """
 
+_PARTLY_ARCHIVED = """
+SELECT id || jobs.attempt, json_agg(json_build_array(digest, size_bytes) ORDER BY tile),
+    array_remove(array_agg(DISTINCT pack), NULL)
+FROM jobs JOIN segments ON job_id = id
+WHERE tiles_unarchived > 0 AND state = 'done' AND NOT collected AND size_bytes > 0 GROUP BY id
+"""
+
 _AWAIT_SHARES = f"""
 UPDATE cohorts derived SET awaits_share_until = now() + interval '14 days'
 WHERE borrowed_from IS NOT NULL AND state = 'ready'
@@ -116,6 +123,11 @@ def delete_again(connection: Connection, deleted: Collection[str], restarted: Co
 def unknown(connection: Connection, held: Collection[str]) -> list[str]:
     """Those of these prefixes that belong to none of the ledger's cohorts and jobs."""
     return [prefix for (prefix,) in connection.execute(_UNKNOWN, {"prefixes": list(held)})]
+
+
+def partly_archived(connection: Connection) -> list[tuple[str, list[tuple[str, int]], list[str]]]:
+    """Returns each done table that is not wholly archived, its segments' digests and sizes, and its packs."""
+    return connection.execute(_PARTLY_ARCHIVED).fetchall()
 
 
 def discard(connection: Connection, unwanted: Collection[str], after_s: float = 0) -> None:

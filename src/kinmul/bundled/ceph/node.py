@@ -24,7 +24,7 @@ from kinmul.bundled.ceph.programs import COPIES, FEWEST_COPIES, RUN, Ceph, Comma
 from kinmul.bundled.ceph.reports import Report
 from kinmul.config import Config, Node
 from kinmul.integrity import agreement
-from kinmul.ledger.records import room
+from kinmul.ledger.records import room, scrubbing
 from kinmul.supervision import credentials, ports
 from kinmul.supervision.children import Children
 from kinmul.supervision.polling import Poll
@@ -48,6 +48,7 @@ MOST_STUCK_REQUESTS, STUCK_AFTER_S = 32, 10
 # lost; the gain is not one to measure. It is absent since objects may be forgotten. An operator makes it only
 # as docs/store.md says. See journal/when-a-store-node-may-join.md.
 OVERRIDE = Path("start-anyway")
+_OVERRIDDEN = Path("started-anyway")  # until the ledger has been told to look for what was lost
 
 
 class _Damaged(Exception):
@@ -117,6 +118,7 @@ class Supervisor:
             Poll(self._marker.catch_up, PROBE_S)
         if config.external.ledger_dsn or config.nodes_of("ledger"):
             Poll(lambda: self._room and room.report(config, *self._room), TELL_ROOM_S)
+            Poll(self._have_losses_sought, TELL_ROOM_S)
 
     def join(self) -> None:
         """Starts the monitor and the OSD."""
@@ -393,6 +395,12 @@ class Supervisor:
         """Asks every node, so it is only for the moment before a step that must not rest on old news."""
         return {self._node: self._report()} | self._survey.reports()
 
+    def _have_losses_sought(self) -> None:
+        """In a store of four or more, the last mark can outlive other objects, and so shows nothing."""
+        if self._caught_up and _OVERRIDDEN.exists():
+            scrubbing.suspect_all(self._config)
+            _OVERRIDDEN.unlink()
+
     def _probe_the_disk(self) -> None:
         with self._watch.writing(), contextlib.suppress(OSError):  # a full disk must not take the node down
             write_private((RUN if self._empty else self._disk.osd.parent) / "probe", "probe")
@@ -426,6 +434,7 @@ class Supervisor:
         while reason := waits(others):
             if OVERRIDE.exists():
                 log.warning("not waiting for %s, because of the file %s", reason, OVERRIDE)
+                write_private(_OVERRIDDEN, reason)
                 break
             if reason != self._waiting_for or time.monotonic() > said_at + REMIND_S:
                 log.warning("%s waits for %s", self._node.name, reason)

@@ -2,7 +2,8 @@
 
 import msgspec
 
-from kinmul.config import PolicySettings
+from kinmul.config import Config, PolicySettings
+from kinmul.ledger.connect import short_connection
 from kinmul.ledger.database import Database
 from kinmul.ledger.records.segments import StoredSegment, job_of
 
@@ -33,10 +34,16 @@ UPDATE cohorts SET checked_at = {SUSPECT} WHERE id = ANY (ARRAY(
 """
 
 # The newest cohorts come first, since an old disk most likely lacks those.
-SUSPECT_ALL = f"""
+_SUSPECT_ALL = f"""
 UPDATE cohorts SET checked_at = {SUSPECT} + (now() - touched_at) WHERE state = 'ready';
 UPDATE segments SET checked_at = {SUSPECT} WHERE good AND checked_at IS NOT NULL
 """
+
+
+def suspect_all(config: Config) -> None:
+    """Has everything read again at once. For a process that is not a coordinator."""
+    with short_connection(config, LEASE_S) as connection:
+        connection.execute(_SUSPECT_ALL.encode())
 
 
 def period_s(policy: PolicySettings) -> float:
