@@ -7,6 +7,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
+| N2915 | [After `start-anyway` in a store of four, deleted genotypes can stay in Ceph](N2915-start-anyway-leaves-unlisted-objects.md) | a testing model |
 | N1081 | [If the ledger has outgrown its memory, a block that goes blank is noticed only after some minutes](N1081-a-block-goes-blank-under-the-running-ledger.md) | a testing model |
 | R2621 | [Mixed traffic on one-core workers takes about twice as long as in 0.2.0](R2621-mixed-traffic-is-slower-than-in-0-2-0.md) | a run on 600 workers |
 | N2693 | [A matrix's frequencies and weights count against no quota](N2693-marker-lists-escape-the-quota.md) | a testing model |
@@ -16,6 +17,8 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
+| N2914 | [After `start-anyway` in a store of four, lost cohorts go unnamed for up to a day](N2914-start-anyway-names-no-loss.md) | a testing model |
+| N2913 | [After `accept-loss`, a list of pairs that was done before the lost time cannot be read](N2913-an-old-ledger-loses-a-packed-result.md) | a testing model |
 | N2866 | [Examples and a limit of the manual are wrong](N2866-the-manuals-examples-fail.md) | a testing model |
 | N2865 | [A PCA's paragraph claims two machines on one](N2865-a-paragraph-claims-two-machines.md) | a testing model |
 | N2864 | [`project` and `qc` print false counts](N2864-project-and-qc-print-false-counts.md) | a testing model |
