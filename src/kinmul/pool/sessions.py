@@ -14,7 +14,7 @@ import random
 import secrets
 import time
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import Protocol
 
@@ -22,11 +22,12 @@ import msgspec
 
 from kinmul.engine.client import Engine
 from kinmul.errors import Unavailable
-from kinmul.net.calls import HANDSHAKE_S, LARGEST_MESSAGE
+from kinmul.net.calls import HANDSHAKE_S
 from kinmul.planning.census import Census
 from kinmul.planning.pool import WorkerView
 from kinmul.planning.topology import Topology
 from kinmul.pool import ring
+from kinmul.pool.list_traffic import ListTraffic
 from kinmul.pool.membership import Membership
 from kinmul.pool.spreading import Homes
 from kinmul.pool.timeouts import AdaptiveTimeout
@@ -138,6 +139,7 @@ class Pool:
         self._census: Census | None = None  # until a worker comes or goes
         self._machines_apart: list[str] = []  # workers on two machines, if the pool has two
         self._timeout = AdaptiveTimeout()
+        self._lists = ListTraffic()
 
     @property
     def live_count(self) -> int:
@@ -274,6 +276,7 @@ class Pool:
         stalled_s = max(0.0, now - self._ticked_at - 0.3)  # for so long this process did not run
         self.lag_s, self._ticked_at = max(now - self._ticked_at - TICK_S, LAG_MEMORY * self.lag_s), now
         self._shunned = None
+        self._send_lists()
         if self._sides_changed:
             on_ring = (self.sessions[each.name] for each in self.homes.pool)
             missed = {each.member.name: dict(each.silent) for each in on_ring}
@@ -296,7 +299,7 @@ class Pool:
         """Calls a worker that is due a call, and takes one whose answer is overdue to be down."""
         self._call_if_due(session)
         if session.calls and (session.answering or not session.tried):
-            if now > session.due_at + grace_s:
+            if now > max(session.due_at, self._lists.due_at(session.member.name)) + grace_s:
                 session.answering, session.tried = False, True
                 self._update_liveness(session)
             else:  # the grace may shrink meanwhile, but not below this
@@ -312,6 +315,8 @@ class Pool:
         now = time.monotonic()
         if session.starting or len(session.calls) >= MOST_CALLS or (session.calls and not session.stale):
             return
+        if session.calls and self._lists.due_at(session.member.name):  # it would only queue behind those
+            return
         if now < session.retry_at:
             self._look_by(session, session.retry_at)
             return
@@ -321,25 +326,39 @@ class Pool:
         session.starting = True
         session.calls.add(asyncio.create_task(self._exchange(session)))
 
-    def _next_assignment(self, session: WorkerSession, tenants: tuple[Tenant, ...]) -> Assignment:
+    def _send_lists(self) -> None:
+        for name in self._lists.next_workers(time.monotonic()):
+            self.send(name)
+
+    def _jobs_for(self, session: WorkerSession) -> dict[Tenant, JobAssignment]:
+        """Leaves out each job whose marker lists must wait for their turn."""
+        name, now, tenants = session.member.name, time.monotonic(), session.served
+        session.planned.intersection_update(tenants)
+        jobs = {each: each.assignment_for(name, with_plan=each not in session.planned) for each in tenants}
+        return {
+            tenant: job
+            for tenant, job in jobs.items()
+            if job and self._lists.admit(name, len(job.marker_lists), now)
+        }
+
+    def _next_assignment(self, session: WorkerSession, jobs: tuple[JobAssignment, ...]) -> Assignment:
         """Made only as its call starts, so that it has what all jobs decided in the loop's last turn."""
-        now = time.monotonic()
+        now, has_lists = time.monotonic(), bool(self._lists.due_at(session.member.name))
         # Drawn at random, so that a large pool's answers come evenly.
         hold_s = random.uniform(SHORTEST_HOLD_S, self._hold_s) * session.answering
+        if has_lists:  # its answer makes room for the next worker's
+            hold_s = 0
         if self.health.has(session.member.name, Ailment.SLOW, now):  # to see soon that it has recovered
             hold_s = min(hold_s / 4, SHORTEST_HOLD_S)
         session.due_at = min(session.due_at, now) if len(session.calls) > 1 else now + hold_s
-        if len(session.calls) > 1 and session.live and not session.patience:
+        if len(session.calls) > 1 and session.live and not (session.patience or has_lists):
             self._expect_answer(session, SILENT_S + self._timeout.extra_for_silence_s)
         if not session.sequence:  # it may have to wait until all the others are connected
             session.due_at += HANDSHAKE_S * (len(self.sessions) - len(self._live))
         self._look_by(session, session.due_at + GRACE_S)
         session.stale = session.starting = False
         session.sequence += 1
-        name = session.member.name
-        session.planned.intersection_update(tenants)
-        asked = (each.assignment_for(name, with_plan=each not in session.planned) for each in tenants)
-        jobs, releases = tuple(_within_one_message(filter(None, asked))), tuple(session.releases)
+        releases = tuple(session.releases)
         session.releases.clear()
         pool = self._membership.changes_since(session.pool_version)
         absent = self._list_shunned(now) if jobs else ()
@@ -347,8 +366,9 @@ class Pool:
         return Assignment(self._run_id, session.sequence, hold_s, jobs, releases, pool, absent, down)
 
     async def _exchange(self, session: WorkerSession) -> None:
-        tenants = session.served
-        assignment = self._next_assignment(session, tenants)
+        jobs = self._jobs_for(session)
+        has_lists = bool(self._lists.due_at(session.member.name))
+        assignment = self._next_assignment(session, tuple(jobs.values()))
         try:
             actor, payload = session.member.actor, _encode(assignment)
             report = _decode_report(await self._engine.call(actor, "sync", payload, assignment.hold_s))
@@ -365,13 +385,16 @@ class Pool:
             if delay_s > 0 and session.connected:  # a report that came early says nothing about delays
                 self._timeout.observe(delay_s)
             session.due_at = time.monotonic() + self._hold_s
-            session.planned.update(tenants)
+            session.planned.update(jobs)
             self._take_report(session, report)
         finally:
             if session.patience:
                 session.patience.cancel()
             session.tried, session.patience = True, None
             session.calls.discard(asyncio.current_task())
+            if has_lists:
+                self._lists.ended(session.member.name)
+                self._send_lists()
         # After the jobs have handled the report, so that one call carries all that follows from it.
         asyncio.get_running_loop().call_soon(self._call_again, session)
 
@@ -472,14 +495,3 @@ class Pool:
             call.cancel()
         for tenant in list(session.tenants.values()):
             tenant.worker_changed(session.member.name, up=False, for_good=True)
-
-
-def _within_one_message(jobs: Iterable[JobAssignment]) -> Iterator[JobAssignment]:
-    """Holds back the plans whose marker lists find no room. The worker then asks for those again."""
-    room = LARGEST_MESSAGE // 2
-    for job in jobs:
-        if len(job.marker_lists) > room:
-            yield msgspec.structs.replace(job, plan=b"", marker_lists=b"")
-        else:
-            room -= len(job.marker_lists)
-            yield job
