@@ -8,7 +8,7 @@ from unittest.mock import AsyncMock, MagicMock, Mock
 
 import httpx
 import pytest
-from starlette.responses import Response
+from starlette.responses import Response, StreamingResponse
 
 from kinmul.coordinator.api import sparse, tables
 from kinmul.coordinator.api.gate import RequestGate
@@ -151,7 +151,7 @@ async def test_so_is_one_that_gets_a_new_entry_just_after_a_read_that_needed_non
 
 @pytest.mark.parametrize(("size", "waiting"), [(BODY_BYTES, 3 * AT_ONCE), (BODY_BYTES + 1, AT_ONCE)])
 async def test_short_answers_wait_for_their_witnesses_without_their_users_turns(size: int, waiting: int):
-    """R2600. A long answer keeps its turn, which is what limits the memory of such answers."""
+    """R2600. A long answer keeps its turn for a while, since that limits the memory of such answers."""
 
     async def route(*request) -> None:
         read_entries.get().add(1)
@@ -175,3 +175,32 @@ async def test_short_answers_wait_for_their_witnesses_without_their_users_turns(
     witnessed.set()
     await served
     assert [call.args[0].get("status") for call in send.await_args_list].count(200) == 3 * AT_ONCE
+
+
+async def test_a_long_answer_whose_witnesses_are_late_is_dropped_with_its_turn_and_is_made_again(monkeypatch):
+    """N2960."""
+    monkeypatch.setattr("kinmul.coordinator.api.gate.WITNESS_PATIENCE_S", 0)
+    made, witnessed = [], asyncio.Event()
+
+    async def route(scope, receive, send) -> None:
+        read_entries.get().add(1)
+        made.append((await receive())["body"])
+        await StreamingResponse([b"long ", b"answer"])(scope, receive, send)
+
+    async def wait(*_: object) -> None:
+        await witnessed.wait()
+
+    service = MagicMock(witness=Mock(reads_witnessed=AsyncMock(side_effect=wait)), ledger=AsyncMock())
+    service.config.secrets.admin_token = "token"
+    gate, send = RequestGate(route, service), AsyncMock()
+    scope = {"type": "http", "method": "GET", "path": "/v1/jobs/j/manifest"}
+    scope["headers"], count = [(b"authorization", b"Bearer token")], 3 * AT_ONCE
+    served = asyncio.gather(*(gate(scope | {"state": {}}, asyncio.Event().wait, send) for _ in range(count)))
+    while service.witness.reads_witnessed.await_count < count:  # which takes every turn several times
+        await asyncio.sleep(0.01)
+    await asyncio.sleep(0.01)
+    send.assert_not_awaited()
+    witnessed.set()
+    await served
+    sent = b"".join(call.args[0].get("body", b"") for call in send.await_args_list)
+    assert len(made) > count and sent.count(b"long ") == sent.count(b"answer") == count

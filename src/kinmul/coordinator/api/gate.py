@@ -48,6 +48,7 @@ from kinmul.protocol.label_limits import LABELS_BYTES
 
 BODY_DEADLINE_S = 120
 REQUESTS_PER_USER = 2048
+WITNESS_PATIENCE_S = 0.5  # for which a long answer keeps its turn while it waits for witnesses
 SERVING = "serving"  # in a request's state: `Listener.serving`, which charges a connection to its user
 
 _STRANGERS = "(strangers)"  # all tokens that are not known yet share one user's turns at the ledger
@@ -145,35 +146,59 @@ class RequestGate:
         request = Request(scope, receive)
         earlier_clients.refuse(request)
         servers_reached.set(set())
-        read_entries.set(read := set[int]())
+        read_entries.set(set())
         request.state.user = user = await self._user_of(request)
         with self._requests.holding(user.name, 1), on_behalf_of(user.name), ExitStack() as held:
             if serving := scope["state"].get(SERVING):
                 held.enter_context(serving(scope["client"], user.name))
             limits = route_limits.of(_request_line(scope))
-            unread = [await self._body_of(request, user, limits, held)]
-
-            async def replay() -> Message:
-                return {"type": "http.request", "body": unread.pop()} if unread else await receive()
-
-            async def confirm(message: Message) -> None:
-                if message.get("status", 400) < 400 and _request_line(scope) == _NEW_KEY:
-                    # A cohort's deletion needs a key, and may be the only way to make room in the store.
-                    await self._service.witness.witnessed_if_possible()
-                elif message.get("status", 400) < 400 and limits.confirms:
-                    await self._service.witness.witnessed(is_job=_request_line(scope) == _SUBMISSION)
-                elif message.get("status", 400) < 400 and read:
-                    if turn and _is_short(message):  # witnesses that are away take seconds to give up on
-                        turn.give_back()
-                    await self._service.witness.reads_witnessed(user.name, read)
-                await send(message)
-
+            body = await self._body_of(request, user, limits, held)
             async with (
                 self._turn_in(limits.queue, user.name) as turn,
                 _waiting_for_store(limits.store_wait_s),
             ):
                 request.state.turn = turn
-                await self._app(scope, replay, confirm)
+                witnessing = await self._serve(request, body, send, limits, may_drop=bool(turn))
+                if turn and witnessing:
+                    await turn.released_during(witnessing)
+                    await self._serve(request, body, send, limits, may_drop=False)
+
+    async def _serve(
+        self, request: Request, body: bytes, send: Send, limits: Limits, *, may_drop: bool
+    ) -> asyncio.Task[None] | None:
+        """Runs the route, and sends its answer once what it did or read has been witnessed.
+
+        Witnesses that are away take seconds to give up on, and no request may hold its turn for so long. A
+        long answer may not wait in memory without one. So it is dropped, and this returns the witnessing.
+        """
+        service, user, turn = self._service, request.state.user.name, request.state.turn
+        read, line = read_entries.get(), _request_line(request.scope)
+        unread, late = [body], list[asyncio.Task[None]]()
+
+        async def replay() -> Message:
+            return {"type": "http.request", "body": unread.pop()} if unread else await request.receive()
+
+        async def confirm(message: Message) -> None:
+            has_succeeded = message.get("status", 400) < 400
+            if has_succeeded and line == _NEW_KEY:
+                # A cohort's deletion needs a key, and may be the only way to make room in the store.
+                await service.witness.witnessed_if_possible()
+            elif has_succeeded and limits.confirms:
+                await service.witness.witnessed(is_job=line == _SUBMISSION)
+            elif has_succeeded and read and may_drop and not _is_short(message):
+                witnessing = asyncio.create_task(service.witness.reads_witnessed(user, read))
+                late.extend((await asyncio.wait([witnessing], timeout=WITNESS_PATIENCE_S))[1])
+                if not late:
+                    witnessing.result()
+            elif has_succeeded and read:
+                if turn and _is_short(message):
+                    turn.give_back()
+                await service.witness.reads_witnessed(user, read)
+            if not late:
+                await send(message)
+
+        await self._app(request.scope, replay, confirm)
+        return late[0] if late else None
 
     def _turn_in(self, queue: Queue | None, user: str) -> AbstractAsyncContextManager[Turn | None]:
         if queue is None:
