@@ -117,3 +117,12 @@ def test_the_files_of_one_cohort_must_agree():
     strains()
     with pytest.raises(kinmul.Refused, match="declares 14 autosomes, and the files before it 14 haploid"):
         kinmul.qc(["haploid.pgen", "diploid.pgen"])
+
+
+def test_an_array_that_is_declared_haploid_gets_the_files_matrix_and_no_kinship(client):
+    """N2957."""
+    calls = strains()
+    of_array, of_file = kinmul.grm(calls, client, chr_set=-14), kinmul.grm("haploid.pgen", client)
+    assert_allclose(of_array[:], of_file[:], atol=1e-6)
+    with pytest.raises(kinmul.Refused, match="haploid"):
+        kinmul.kinship(calls, client=client, chr_set=-14)

@@ -2,7 +2,7 @@
 
 import asyncio
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import numpy as np
@@ -14,6 +14,7 @@ from kinmul.client.cohorts.deriving import count_calls
 from kinmul.coordinator import admission
 from kinmul.coordinator.api import deriving as routes
 from kinmul.coordinator.cohorts.deriving import Deriver
+from kinmul.coordinator.matrices import Counts
 from kinmul.errors import Corrupt, Refused, Unavailable
 from kinmul.planning import planner
 from kinmul.planning.plan import CohortFacts, Request
@@ -92,10 +93,11 @@ async def hang(*_, **__):
 async def test_a_cohorts_first_matrix_is_accepted_without_the_store(monkeypatch, fault):
     monkeypatch.setattr(admission, "STORE_COUNTS_S", 0.01)
     monkeypatch.setattr(admission.bucket, "require_own", AsyncMock())
-    service = AsyncMock(stored_counts=set())
+    service, cohort = AsyncMock(stored_counts=set()), Mock(facts=Mock(id="c"))
+    counts = Counts("digest", b"counts")
     service.store.put.side_effect = fault
-    await admission._store_counts(service, "key", b"counts")
+    await admission._store_counts(service, cohort, counts)
     assert not service.stored_counts
     service.store.put.side_effect = None
-    await admission._store_counts(service, "key", b"counts")
-    assert service.stored_counts == {"key"}
+    await admission._store_counts(service, cohort, counts)
+    assert service.stored_counts == {"cohorts/c/digest"}

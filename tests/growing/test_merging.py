@@ -5,6 +5,7 @@ import secrets
 from dataclasses import replace
 
 import numpy as np
+import pandas as pd
 import pytest
 
 import kinmul
@@ -94,6 +95,26 @@ def test_no_request_copies_a_colleagues_cohort_into_one_that_outlasts_the_share(
         asked = models.Derivation(first_chunk=0, cohorts=(parent.id, second.id), **lists)
         with pytest.raises(kinmul.Refused, match="only one cohort of a colleague's"):
             client._service.call(models.DerivedChunks, "POST", f"/uploads/{upload.id}/derive", asked)
+
+
+@pytest.mark.parametrize(("second", "cause"), [("file", "rs40"), ("frame", "count opposite alleles")])
+def test_a_merge_over_http_is_refused_where_a_job_on_the_two_would_be(client, tmp_path, second, cause):
+    """N2958."""
+    data = study(80, 2000)
+    own, others = data.take(slice(40)), data.take(slice(40, None))
+    given = {
+        "file": write(others.relabel(40, counted="G", other="A"), tmp_path / "b.bed"),
+        "frame": pd.DataFrame(2 - others.calls, others.samples, [each.name for each in data.markers]),
+    }
+    a, b = client.upload(write(own, tmp_path / "a.bed")), client.upload(given[second])
+    begun = models.NewUpload(key=secrets.token_hex(8), samples=80, markers=2000, parent=a.id)
+    upload = client._service.call(models.Upload, "POST", "/uploads", begun)
+    lists = {"rows": np.arange(80), "columns": np.arange(2000), "swapped": np.arange(0)}
+    lists = {name: numbers.to_text(each) for name, each in lists.items()}
+    asked = models.Derivation(first_chunk=0, cohorts=(a.id, b.id), **lists)
+    with pytest.raises(kinmul.Refused, match=cause):
+        client._service.call(models.DerivedChunks, "POST", f"/uploads/{upload.id}/derive", asked)
+    client._service.delete(f"/uploads/{upload.id}")
 
 
 def test_what_cannot_be_merged_is_refused_before_anything_is_stored(client, files, tmp_path):

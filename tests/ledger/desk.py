@@ -132,6 +132,7 @@ class Desk:
         pinned: bool = False,
         minimum: int | None = None,
         size: int = 256,
+        lists: bytes | None = None,
         through: Ledger | None = None,
     ) -> JobRecord:
         """Of four chunks, by a code that takes four replies."""
@@ -151,7 +152,9 @@ class Desk:
             stripe_bands=(1, 1),
             pinned=pinned,
         )
-        work = Work(plan=plan, effort=2560, table_bytes=size, size_class=size_class, rank=rank)
+        work = Work(
+            plan=plan, effort=2560, table_bytes=size, size_class=size_class, rank=rank, marker_lists=lists
+        )
         return await (through or self.ledger).jobs.accept(job_request(cohort, user, key), work)
 
     async def claim(self, owner: str = "one", through: Ledger | None = None, **limits: Any) -> list[Claim]:

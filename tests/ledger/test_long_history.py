@@ -158,6 +158,8 @@ async def work(desk: Desk, ledger: Ledger) -> None:
     await ledger.cohorts.change(BUSIEST, grown.id, None, False)
     await ledger.audit.newest(BUSIEST, subject=grown.id, actor=None, before=None, limit=5, all_versions=True)
     await ledger.cohorts.filtered_earlier(BUSIEST, grown.id)
+    await ledger.cohorts.note_named_alleles(grown.id)
+    await ledger.cohorts.charge_counts((await ledger.cohorts.find(BUSIEST, grown.id))[grown.id], 1)
     await ledger.jobs.first_stored(BUSIEST, ["c", *await ledger.cohorts.digests([base.id])])
     await ledger.cohorts.delete(BUSIEST, grown.id, all_versions=True)
     upload = await ledger.cohorts.begin(BUSIEST, "key", 1, 1, 1)

@@ -265,7 +265,7 @@ async def test_the_measured_room_counts_only_what_is_not_written_yet(desk: Desk,
 
 async def test_while_a_store_of_unknown_size_refuses_no_job_fails_starts_or_ends(desk: Desk, ledger: Ledger):
     done, cohort = await desk.done(), await desk.cohort()
-    running = await desk.job(cohort)
+    running = await desk.job(cohort, size=400)  # which its tiles fill
     [claim] = await desk.claim()
     await ledger.ownership.commit(running.id, claim.epoch, TILES[:2], JobProgress(), finished=False)
     for job_id in (done, running.id):

@@ -2,11 +2,13 @@
 
 from datetime import UTC, datetime, timedelta
 
+import pytest
+
+from kinmul.errors import Refused
 from kinmul.ledger import Ledger
 from kinmul.ledger.database import as_json
-from kinmul.ledger.records.ownership import JobProgress
-from tests.ledger.desk import Desk
-from tests.open_bugs.marker import BugShows, open_bug
+from kinmul.ledger.records.ownership import Fenced, JobProgress
+from tests.ledger.desk import TILES, Desk
 
 
 async def test_a_job_counts_once_on_its_day_also_after_it_is_forgotten(desk: Desk, ledger: Ledger):
@@ -42,9 +44,35 @@ async def test_a_new_owner_learns_what_the_job_has_used(desk: Desk, ledger: Ledg
     assert (first.cpu_s_shown, second.cpu_s_shown) == ({}, {"multiply": 2.5})
 
 
-@open_bug("N2693")
-async def test_a_jobs_marker_lists_count_as_stored(desk: Desk, ledger: Ledger):
-    await desk.job()
-    desk.server.sql("UPDATE jobs SET marker_lists = convert_to(repeat('x', 1000000), 'UTF8')")
-    if (await ledger.users.accounts("ann"))[0].stored_bytes < 1_000_000:
-        raise BugShows
+async def test_marker_lists_count_for_the_quota_until_their_table_goes_and_take_no_room_in_the_store(
+    desk: Desk,
+):
+    """N2693."""
+    ledger, cohort = desk.open(quota_bytes=1_500_000, store_bytes=10_000), await desk.cohort()
+
+    async def stored():
+        return (await ledger.users.accounts("ann"))[0].stored_bytes
+
+    before, lists = await stored(), bytes(1_000_000)
+    job = await desk.job(cohort, lists=lists, through=ledger)
+    assert await stored() == before + 1_000_256
+    with pytest.raises(Refused, match="about 1,000,256 bytes"):
+        await desk.job(cohort, lists=lists, through=ledger)
+    await desk.job(cohort, size=1, through=ledger)
+    assert len(await desk.claim(through=ledger)) == 2
+    assert await ledger.cohorts.begin("bob", "his", 1, 1, 5000)
+    await ledger.jobs.delete("ann", job.id)
+    assert await stored() == before + 1
+    await ledger.garbage.collect()
+    assert await stored() == before + 1 and not any(desk.server.sql("SELECT marker_lists FROM jobs"))
+
+
+@pytest.mark.parametrize("limit", [{"quota_bytes": 450}, {"store_bytes": 500}], ids=str)
+async def test_a_job_without_a_minimum_is_held_to_the_quota_and_the_store_too(desk: Desk, limit):
+    """N2952. Its tiles take 400 bytes."""
+    job = await desk.job(size=100, through=(ledger := desk.open(**limit)))
+    [claim] = await desk.claim(through=ledger)
+    with pytest.raises(Fenced):
+        await ledger.ownership.commit(job.id, claim.epoch, TILES, JobProgress(), finished=True)
+    job = await ledger.jobs.get("ann", job.id)
+    assert job.state == "failed" and "larger than was expected" in job.error and not job.tiles_committed

@@ -267,3 +267,20 @@ async def test_after_a_restore_a_filtered_version_returns_with_a_share_of_a_late
     assert not await collected(desk) and await meaning(ledger, "filtered", "bob") == copy
     desk.server.sql("UPDATE cohorts SET shared = false")
     assert await collected(desk) == {copy.id}
+
+
+@pytest.mark.parametrize(("samples", "is_offered"), [(8, True), (12, False)], ids=["filtered", "merged"])
+async def test_a_merge_is_no_earlier_version_of_what_is_filtered_from_its_grown_parent(
+    desk, ledger, samples, is_offered
+):
+    """N2956."""
+
+    async def derived(parent, samples):
+        record = (await ledger.cohorts.find("ann", parent.id))[parent.id]
+        upload = await ledger.cohorts.begin("ann", secrets.token_hex(4), samples, 40, BATCH, record)
+        facts = CohortFacts(id=upload.id, digest="d" * 64, samples=samples, markers=40, max_square_norm=1)
+        return (await ledger.cohorts.complete("ann", facts, PackedLabels({}, b"", b""), None, False)).facts
+
+    first, second = await versions(desk, 2)
+    old, new = await derived(first, samples), await derived(second, 16)
+    assert await ledger.cohorts.filtered_earlier("ann", new.id) == [(old, True)] * is_offered

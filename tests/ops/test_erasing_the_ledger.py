@@ -8,7 +8,7 @@ import pytest
 from kinmul.ops import configure
 from tests.ops.ledgers import configuration, running, until
 
-IDS = {"cohorts": "PATIENT-7", "id_blocks": "PATIENT-8"}
+IDS = {"cohorts": "PATIENT-7", "id_blocks": "PATIENT-8", "jobs": "PATIENT-9"}
 PERIOD_S = 40
 
 
@@ -28,7 +28,7 @@ def test_deleted_rows_leave_the_ledgers_files(tmp_path, replicas):
         for table, name in IDS.items():
             ledgers.ask(f"CREATE TABLE {table} AS SELECT unnest(ARRAY['{name}', 'KEPT'])::bytea AS iid")
             ledgers.ask(f"ANALYZE {table}")
-        until("all to have them", lambda: nodes_by_name()[IDS["id_blocks"]] == replicas)
+        until("all to have them", lambda: nodes_by_name()[IDS["jobs"]] == replicas)
         for table in IDS:
             ledgers.ask(f"DELETE FROM {table} WHERE iid <> 'KEPT'")
         until("all to have only the others", lambda: nodes_by_name() == {"KEPT": replicas}, 2 * PERIOD_S)

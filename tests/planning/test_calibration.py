@@ -54,13 +54,21 @@ def test_the_fetching_of_a_cold_job_does_not_lengthen_the_forecast_of_a_warm_one
 @pytest.mark.parametrize(("state", "hindered"), [("done", False), ("done", True), ("cancelled", False)])
 async def test_a_coordinator_learns_only_from_a_job_that_was_done_unhindered(state, hindered):
     forecasts, (plan, model) = Forecasts(), planned()
-    assert forecasts.seconds(plan, model) == model.cold_seconds
-    forecasts.accepted("j-1", plan, model)
+    assert forecasts.seconds("ann", plan, model) == model.cold_seconds
+    forecasts.accepted("ann", "j-1", plan, model)
     forecasts.ended("j-1")
     progress = JobProgress(unhindered_s=None if hindered else 5 * model.cold_seconds)
     job = SimpleNamespace(state=state, plan=plan, progress=progress)
     await forecasts.learn(SimpleNamespace(get=AsyncMock(return_value=job)))
     if state == "done" and not hindered:
-        assert forecasts.seconds(plan, model) > 4 * model.seconds
+        assert forecasts.seconds("ann", plan, model) > 4 * model.seconds
     else:
-        assert forecasts.seconds(plan, model) == model.seconds
+        assert forecasts.seconds("ann", plan, model) == model.seconds
+
+
+def test_a_forecast_does_not_show_that_another_user_has_the_same_genotypes():
+    """N2955."""
+    forecasts, (plan, model) = Forecasts(), planned()
+    forecasts.accepted("ann", "j-1", plan, model)
+    assert forecasts.seconds("ann", plan, model) == model.seconds < model.cold_seconds
+    assert forecasts.seconds("bob", plan, model) == model.cold_seconds

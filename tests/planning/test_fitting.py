@@ -5,11 +5,11 @@ import pytest
 from msgspec.structs import replace
 
 from kinmul.analyses.kinds import BY_KIND
-from kinmul.coordinator.admission import room_for
 from kinmul.planning import growth
 from kinmul.planning.census import Census
 from kinmul.planning.plan import Request
 from kinmul.planning.planner import plan
+from kinmul.planning.reservations import room_for
 from tests.steps.test_asking import facts, pool
 
 

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import math
 import operator
 import time
 from bisect import bisect
@@ -41,12 +40,14 @@ from kinmul.ledger.records.jobs import (
 )
 from kinmul.planning import growth
 from kinmul.planning.census import Census
-from kinmul.planning.costs import Forecast, predict, tile_count
+from kinmul.planning.costs import Forecast, predict
 from kinmul.planning.plan import CohortFacts, Plan, Request
 from kinmul.planning.planner import plan_for
+from kinmul.planning.reservations import room_for
 from kinmul.planning.steps import plan_steps
 from kinmul.protocol import models
 from kinmul.scheduling import fairness
+from kinmul.store import keys
 from kinmul.store.client import Changed
 
 # The limits of small and of medium jobs, in seconds of the whole pool. A user's jobs are counted in each
@@ -230,14 +231,16 @@ async def _admit(service: Service, resolved: ResolvedSubmission) -> JobRecord:
         plan = msgspec.structs.replace(plan, model=resolved.b.facts)
     if plan.protocol > OLDEST_PROTOCOL:
         await _require_upgraded(service, pool, plan.protocol)
-    await asyncio.gather(*(_store_counts(service, *each) for each in counts.items()))
+    await asyncio.gather(
+        *(_store_counts(service, *each) for each in zip((resolved.a, resolved.b), counts, strict=False))
+    )
     rate = pool.rate
     work = Work(
         plan=plan,
         effort=cost.effort,
         table_bytes=max(room_for(plan), adopted_bytes),
         size_class=bisect(SIZE_CLASSES_S, cost.effort / rate),
-        forecast_s=service.forecasts.seconds(plan, cost),
+        forecast_s=service.forecasts.seconds(resolved.user, plan, cost),
         bearable_losses=service.runner.bearable_losses,
         rank=fairness.rank(
             time.time(),
@@ -252,7 +255,7 @@ async def _admit(service: Service, resolved: ResolvedSubmission) -> JobRecord:
     )
     job = await jobs.accept(resolved.job_request, work)
     service.runner.wake()
-    service.forecasts.accepted(job.id, plan, cost)
+    service.forecasts.accepted(resolved.user, job.id, plan, cost)
     log.info("accepted: p=%d q=%d on %d workers", plan.p, plan.q, plan.workers, extra={"job": job.id})
     return job
 
@@ -268,17 +271,21 @@ async def _require_upgraded(service: Service, pool: Census, protocol: int) -> No
         )
 
 
-async def _store_counts(service: Service, key: str, counts: bytes) -> None:
-    """Stores a cohort's marker counts for its first job.
+async def _store_counts(service: Service, cohort: CohortRecord, counts: matrices.Counts) -> None:
+    """Stores a cohort's marker counts for its first job, and charges them to the cohort.
 
-    If the store lacks them the workers count again, so a store that is away or full keeps no job out.
+    If the store lacks them the workers count again, so a full quota, or a store that is away or full, keeps
+    no job out.
     """
+    key = keys.cohort_chunk(cohort.facts.id, counts.digest)
     if key in service.stored_counts:
         return
     try:
         async with asyncio.timeout(STORE_COUNTS_S):
+            if not await service.ledger.cohorts.charge_counts(cohort, len(counts.compressed)):
+                return
             await bucket.require_own(service.ledger, service.store)
-            await service.store.put(key, counts, check=True)
+            await service.store.put(key, counts.compressed, check=True)
     except Changed:
         raise  # so the client submits again, and sound counts replace the spoilt ones
     except (TimeoutError, Unavailable, Refused) as error:
@@ -287,26 +294,14 @@ async def _store_counts(service: Service, key: str, counts: bytes) -> None:
         service.stored_counts.add(key)
 
 
-async def _request(service: Service, resolved: ResolvedSubmission) -> tuple[Request, dict[str, bytes]]:
+async def _request(service: Service, resolved: ResolvedSubmission) -> tuple[Request, list[matrices.Counts]]:
     """What the planner needs. For a reducer with terms, also the counts that they come from, to be stored."""
     request = resolved.request(service.config.policy.split_both)
     if resolved.asked.screen == "sampled" and (refusal := sampling.obstacle(request)):
         raise refusal
     if not request.reducer.has_terms:
-        return request, {}
+        return request, []
     return await matrices.with_terms(service, resolved.user, request, resolved.lists)
-
-
-def room_for(plan: Plan) -> int:
-    """What a job reserves in the store. Tiles are compressed, so most tables take about half of it."""
-    if isinstance(plan.reducer, Analysis):
-        return plan.reducer.expected_answer_bytes(plan.a.samples, plan.markers)
-    size = plan.reducer.expected_bytes(plan.a.samples, plan.b.samples)
-    if plan.reducer.stores_product:  # an entry is at most 4 for each marker, and its other bits are zero
-        size = size * (4 * plan.markers).bit_length() // 32
-    if plan.reducer.minimum is None and not plan.reducer.within:  # a symmetric table is stored by half
-        size = size * tile_count(plan) // math.prod(plan.grid)
-    return max(1, size)
 
 
 async def _plan_what_is_new(
@@ -369,7 +364,7 @@ async def _resolve(service: Service, user: str, asked: models.Submission) -> Res
             raise Refused("bad-input", "only one of the two cohorts is declared haploid; declare both alike")
     for reference in references[: 1 if asked.reducer in WITH_NUMBERS else 2]:
         _refuse_numbers(reference, found[reference])
-    await _match_markers(service, resolved)
+    await match_markers(service, user, resolved.a, resolved.b)
     return resolved
 
 
@@ -394,8 +389,6 @@ def _refuse_missing(reference: str, cohort: CohortFacts) -> None:
 
 
 async def _declared_species(service: Service, user: str, cohort: CohortRecord) -> Declaration | None:
-    if "markers" not in cohort.label_digests:
-        return None
     packed = await _labels_of(service, user, cohort, omit_markers=True)
     size = labels.json_bytes(packed.sample_labels)
     return await service.offload.run(user, size, labels.declared_species, packed)
@@ -446,8 +439,8 @@ async def _labels_of(
     raise not_found("cohort", cohort.facts.id)
 
 
-async def _match_markers(service: Service, resolved: ResolvedSubmission) -> None:
-    a, b = resolved.a, resolved.b
+async def match_markers(service: Service, user: str, a: CohortRecord, b: CohortRecord) -> None:
+    """Refuses two cohorts whose markers differ in number, or in their labels."""
     first, second = (repr(cohort.name or cohort.facts.id) for cohort in (a, b))
     if a.facts.markers != b.facts.markers:
         raise Refused(
@@ -458,9 +451,9 @@ async def _match_markers(service: Service, resolved: ResolvedSubmission) -> None
     digests = {cohort.label_digests.get("markers") for cohort in (a, b)}
     if None in digests or len(digests) == 1:  # a cohort without labels can only be meant by position
         return
-    of_a, of_b = [await _labels_of(service, resolved.user, cohort) for cohort in (a, b)]
+    of_a, of_b = [await _labels_of(service, user, cohort) for cohort in (a, b)]
     size = labels.json_bytes(of_a.marker_labels, of_b.marker_labels, of_a.sample_labels, of_b.sample_labels)
-    if why := await service.offload.run(resolved.user, size, labels.differences, of_a, of_b):
+    if why := await service.offload.run(user, size, labels.differences, of_a, of_b):
         raise Refused("bad-input", f"{first} and {second}: {why}")
 
 

@@ -31,8 +31,12 @@ async def refuse_opposite(service: Service, user: str, a: CohortRecord, b: Cohor
 
 
 async def _is_in_doubt(service: Service, user: str, cohort: CohortRecord) -> bool:
-    """Genotype files name their alleles, so the labels of a cohort that came from one are not read."""
-    if cohort.source or not (packed := await service.ledger.cohorts.labels(user, cohort.facts.id)):
+    """Whether a cohort's labels leave open which allele it counts."""
+    cohorts = service.ledger.cohorts
+    if cohort.names_alleles or not (packed := await cohorts.labels(user, cohort.facts.id)):
         return False
     size = labels.json_bytes(packed.marker_labels, packed.sample_labels)
-    return not await service.offload.run(user, size, labels.says_what_it_counts, packed)
+    if not await service.offload.run(user, size, labels.says_what_it_counts, packed):
+        return True
+    await cohorts.note_named_alleles(cohort.facts.id)
+    return False

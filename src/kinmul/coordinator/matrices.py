@@ -2,7 +2,7 @@
 
 import base64
 import logging
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from msgspec import UNSET
@@ -17,11 +17,17 @@ from kinmul.data.chunks import compress, digest
 from kinmul.errors import Refused, Unavailable
 from kinmul.planning.plan import Request
 from kinmul.protocol import count_sums, models, numbers
-from kinmul.store import keys
 
 MOST_RELATED = 1 << 24  # samples. No plan has so many, but they are counted and listed before it is made
 
 log = logging.getLogger(__name__)
+
+
+class Counts(NamedTuple):
+    """How often each genotype occurs at each marker of a cohort."""
+
+    digest: str
+    compressed: bytes
 
 
 def lists_of(asked: models.MarkerLists | None, markers: int) -> Lists:
@@ -78,8 +84,8 @@ def with_options(reducer: GrmReducer, asked: models.Submission, lists: Lists) ->
 
 async def with_terms(
     service: Service, user: str, request: Request, lists: Lists
-) -> tuple[Request, dict[str, bytes]]:
-    """Has the workers count the genotypes. Also returns the compressed counts, by their keys in the store."""
+) -> tuple[Request, list[Counts]]:
+    """Has the workers count the genotypes. Also returns each cohort's counts, to be stored."""
     reducer = request.reducer
     assert isinstance(reducer, GrmReducer)
     cohorts, checksums = [request.a, request.b][: 1 + bool(reducer.between)], list[int]()
@@ -94,7 +100,7 @@ async def with_terms(
     sides = [await service.runner.deriver.count(user, cohort, checksums=checksums) for cohort in cohorts]
     counts, has_missing = sum(sides[1:], sides[0]), any(cohort.missing for cohort in cohorts)
 
-    def round_terms() -> tuple[Request, dict[str, bytes]]:
+    def round_terms() -> tuple[Request, list[Counts]]:
         # The workers test this too. Here it lets the client submit again, where there the job would fail.
         own = [
             count_sums.checksum(c.digest, each, np.arange(c.samples))
@@ -105,10 +111,7 @@ async def with_terms(
             raise Unavailable(f"a coordinator has added up the counts of cohort {request.a.id} wrongly")
         packed = list(map(terms.pack_counts, sides))
         names = list(map(digest, packed))
-        stored = {
-            keys.cohort_chunk(cohort.id, name): bytes(compress(data))
-            for cohort, name, data in zip(cohorts, names, packed, strict=True)
-        }
+        stored = [Counts(name, bytes(compress(data))) for name, data in zip(names, packed, strict=True)]
         counted = replace(request, counts_checksum=checksum, counts_of_b=names[1] if names[1:] else None)
         if reducer.centres(has_missing=has_missing):
             Centring.of(counts)  # which refuses a cohort that cannot be centred

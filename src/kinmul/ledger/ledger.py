@@ -50,7 +50,7 @@ class Ledger:
         self.tables = Tables(self._requests)
         self.segments = Segments(self._requests)
         self.scrubbing = Scrubbing(self._requests)
-        self.garbage = Garbage(self._requests, config.policy)
+        self.garbage = Garbage(self._requests, config.policy, room.configured_bytes(config))
         self.archive = Archive(self._requests)
         self.figures = Figures(self._requests, room.configured_bytes(config))
         self.usage = Usage(self._requests)

@@ -154,6 +154,37 @@ BEGIN
     RETURN NULL;
 END $$;
 
+CREATE FUNCTION forget_cohort_text() RETURNS trigger
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+    IF NEW.sample_labels IS NULL THEN
+        NEW.source = NULL;
+    END IF;
+    IF NEW.state = 'collected' THEN
+        NEW.key = NULL;
+    END IF;
+    RETURN NEW;
+END $$;
+
+CREATE FUNCTION forget_job_text() RETURNS trigger
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+    IF NEW.deleted_at IS NOT NULL AND OLD.deleted_at IS NULL THEN
+        NEW.key = spent_key(NEW.user_name, NEW.key);
+        NEW.a_name = NULL;
+        NEW.b_name = NULL;
+    END IF;
+    IF NEW.collected THEN
+        NEW.marker_lists = NULL;
+    END IF;
+    IF NEW.collected AND NEW.deleted_at IS NOT NULL AND strpos(NEW.plan::text, '"lists"') > 0 THEN
+        NEW.plan = NEW.plan::jsonb #- '{reducer,lists}';
+    END IF;
+    RETURN NEW;
+END $$;
+
 CREATE FUNCTION has_a_job(cohort text) RETURNS boolean
     LANGUAGE plpgsql
     SET enable_seqscan TO 'off'
@@ -307,7 +338,7 @@ CREATE FUNCTION stored_bytes(who text) RETURNS bigint
     AS $$
     SELECT (SELECT coalesce(sum(bytes), 0) FROM totals WHERE user_name = who)
          + (SELECT coalesce(sum(bytes), 0) FROM pinned_bytes WHERE user_name = who)
-         - (SELECT coalesce(sum(bytes_held(t)), 0) FROM jobs t
+         - (SELECT coalesce(sum(bytes_held(t) + coalesce(octet_length(t.marker_lists), 0)), 0) FROM jobs t
             WHERE id = ANY (ARRAY(
                     SELECT table_id FROM jobs
                     WHERE user_name = who AND NOT released AND (deleted OR state IN ('failed', 'cancelled'))))
@@ -367,6 +398,15 @@ BEGIN
     IF NEW.id_bytes > 0 AND NEW.state NOT IN ('staging', 'ready') THEN
         INSERT INTO totals VALUES (NEW.user_name, NULL, 0, NEW.id_bytes);
     END IF;
+    RETURN NULL;
+END $$;
+
+CREATE FUNCTION total_lists() RETURNS trigger
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+    INSERT INTO totals VALUES (coalesce(NEW.user_name, OLD.user_name), 'queued', 0,
+        coalesce(octet_length(NEW.marker_lists), 0) - coalesce(octet_length(OLD.marker_lists), 0));
     RETURN NULL;
 END $$;
 
@@ -449,6 +489,8 @@ CREATE TABLE cohorts (
     abridged_facts json,
     unreserved_bytes bigint DEFAULT 0 NOT NULL,
     awaits_share_until timestamp with time zone,
+    names_alleles boolean DEFAULT false NOT NULL,
+    has_counts boolean DEFAULT false NOT NULL,
     CONSTRAINT cohorts_check CHECK (((borrowed_from IS NULL) OR (NOT shared))),
     CONSTRAINT cohorts_state_check CHECK ((state = ANY (ARRAY['staging'::text, 'ready'::text, 'deleted'::text, 'inherited'::text, 'collected'::text])))
 )
@@ -1054,6 +1096,10 @@ CREATE TRIGGER end_shares AFTER UPDATE OF state ON cohorts FOR EACH ROW WHEN ((n
 
 CREATE TRIGGER end_shares AFTER UPDATE OF deleted_at ON jobs FOR EACH ROW WHEN ((new.deleted_at IS NOT NULL)) EXECUTE FUNCTION end_shares();
 
+CREATE TRIGGER forget_cohort_text BEFORE UPDATE OF state, sample_labels ON cohorts FOR EACH ROW WHEN ((new.state <> ALL (ARRAY['staging'::text, 'ready'::text]))) EXECUTE FUNCTION forget_cohort_text();
+
+CREATE TRIGGER forget_job_text BEFORE UPDATE OF deleted_at, collected ON jobs FOR EACH ROW WHEN (((new.deleted_at IS NOT NULL) OR new.collected)) EXECUTE FUNCTION forget_job_text();
+
 CREATE TRIGGER note_ended_share AFTER UPDATE OF state, shared ON cohorts FOR EACH ROW WHEN (((old.state = 'ready'::text) AND old.shared AND (NOT ((new.state = 'ready'::text) AND new.shared)))) EXECUTE FUNCTION note_ended_share();
 
 CREATE TRIGGER note_ended_share AFTER DELETE ON shares FOR EACH ROW WHEN ((old.kind = 'cohort'::text)) EXECUTE FUNCTION note_ended_share();
@@ -1070,15 +1116,21 @@ CREATE TRIGGER return_loans AFTER UPDATE OF collected ON jobs FOR EACH ROW WHEN 
 
 CREATE TRIGGER spare_loaned BEFORE INSERT ON tombstones FOR EACH ROW WHEN (starts_with(new.prefix, 'tables/'::text)) EXECUTE FUNCTION spare_loaned();
 
+CREATE TRIGGER total_added_lists AFTER INSERT ON jobs FOR EACH ROW WHEN ((new.marker_lists IS NOT NULL)) EXECUTE FUNCTION total_lists();
+
 CREATE TRIGGER total_added_or_removed AFTER INSERT OR DELETE ON jobs FOR EACH ROW EXECUTE FUNCTION total_jobs();
 
 CREATE TRIGGER total_changed AFTER INSERT OR DELETE OR UPDATE OF user_name, state, size_bytes, sample_labels ON cohorts FOR EACH ROW EXECUTE FUNCTION total_cohorts();
 
 CREATE TRIGGER total_changed AFTER UPDATE ON jobs FOR EACH ROW WHEN (((old.user_name <> new.user_name) OR (old.state <> new.state) OR (old.deleted <> new.deleted) OR (old.collected <> new.collected) OR (old.table_bytes <> new.table_bytes))) EXECUTE FUNCTION total_jobs();
 
+CREATE TRIGGER total_dropped_lists AFTER UPDATE ON jobs FOR EACH ROW WHEN (((old.marker_lists IS NOT NULL) AND (new.marker_lists IS NULL))) EXECUTE FUNCTION total_lists();
+
 CREATE TRIGGER total_inherited AFTER INSERT OR DELETE OR UPDATE OF state ON cohorts FOR EACH ROW EXECUTE FUNCTION total_inherited();
 
 CREATE TRIGGER total_kept_blocks AFTER INSERT OR DELETE OR UPDATE OF user_name, state, sample_labels ON cohorts FOR EACH ROW EXECUTE FUNCTION total_kept_blocks();
+
+CREATE TRIGGER total_removed_lists AFTER DELETE ON jobs FOR EACH ROW WHEN ((old.marker_lists IS NOT NULL)) EXECUTE FUNCTION total_lists();
 
 ALTER TABLE ONLY cohorts
     ADD CONSTRAINT cohorts_user_name_fkey FOREIGN KEY (user_name) REFERENCES users(name);

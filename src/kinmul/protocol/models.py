@@ -255,6 +255,7 @@ class CohortInfo(ResponseBody):
     created_at: datetime
     revision: int  # counts changes of name and sharing
     has_marker_labels: bool = False
+    names_alleles: bool = False  # its labels are known to name the allele that each marker counts
     label_digests: dict[str, str] = {}  # as `protocol/label_digests.py` defines them
     parent: str | None = None  # the cohort that it was derived from
     had_name: bool = False  # which another cohort has taken. Like a named one, it outlives its parent

@@ -33,7 +33,7 @@ def paired_by_position(a: models.CohortInfo, b: models.CohortInfo) -> str | None
 def comparing_alleles_s(cohorts: Sequence[models.CohortInfo]) -> float:
     """How long the service may count before it accepts a job on a frame, whose counted allele it checks."""
     are_labelled = len(cohorts) == 2 and all(each.has_marker_labels for each in cohorts)
-    has_frame = not all(each.source for each in cohorts)
+    has_frame = not all(each.names_alleles for each in cohorts)
     return sum(map(deriving.counting_s, cohorts)) if are_labelled and has_frame else 0
 
 

@@ -606,6 +606,7 @@ def _info(cohort: CohortRecord, given_any_version: set[str]) -> models.CohortInf
         temporary=cohort.is_temporary,
         borrowed_from=cohort.borrowed_from,
         has_marker_labels="markers" in cohort.label_digests,
+        names_alleles=cohort.names_alleles,
         label_digests=cohort.label_digests,
         version=cohort.version,
         first_version=facts.first_version,

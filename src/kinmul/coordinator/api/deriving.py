@@ -3,6 +3,7 @@
 import numpy as np
 from fastapi import APIRouter
 
+from kinmul.coordinator import admission, counted_alleles
 from kinmul.coordinator.api.cohorts import claim_bucket_once, find_upload, read_cohort
 from kinmul.coordinator.cohorts import choosing
 from kinmul.coordinator.cohorts.deriving import refuse_too_many_markers
@@ -93,6 +94,9 @@ async def derive_chunks(
     cohorts = [await read_cohort(service, user.name, each) for each in asked.cohorts or [upload.parent]]
     if asked.cohorts:
         _require_mergeable(user.name, upload, *cohorts)
+    if asked.cohorts and asked.first_chunk == 0:  # once for each merge
+        await admission.match_markers(service, user.name, *cohorts)
+        await counted_alleles.refuse_opposite(service, user.name, *cohorts)
     refuse_too_many_markers(cohorts[0].facts)
     requests = await service.aside(_requests, upload, [each.facts for each in cohorts], asked)
     if upload.state == "staging":

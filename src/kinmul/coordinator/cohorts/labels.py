@@ -6,6 +6,7 @@ from itertools import repeat
 from typing import Any, NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 from pydantic_core import PydanticSerializationError
 
 from kinmul.config import MIB
@@ -54,13 +55,15 @@ class _Places(msgspec.Struct):
 class PackedMarkers(NamedTuple):
     digests: dict[str, str]  # empty if the cohort has no marker labels
     packed: bytes
+    names_alleles: bool
 
 
 def pack_markers(markers: models.Markers, count: int) -> PackedMarkers:
     _check_lengths(dict(markers), count, "markers")
     refuse_control_characters(*(entries for name, entries in markers if name != "positions"))
     text = label_digests.quick_json(markers)
-    return PackedMarkers(label_digests.of_markers(markers, text), zlib.compress(text, label_limits.LEVEL))
+    packed = zlib.compress(text, label_limits.LEVEL)
+    return PackedMarkers(label_digests.of_markers(markers, text), packed, any(markers.counted or ()))
 
 
 def pack(
@@ -75,15 +78,16 @@ def pack(
     if len(notes) > NOTES_BYTES or _depth(labels.alignment) > 16:
         raise notes_too_large()
     digests = label_digests.of_samples(labels) | of_markers.digests
-    return _within_limit(
-        PackedLabels(digests, zlib.compress(of_samples, label_limits.LEVEL), of_markers.packed)
-    )
+    packed = zlib.compress(of_samples, label_limits.LEVEL)
+    return _within_limit(PackedLabels(digests, packed, of_markers.packed, of_markers.names_alleles))
 
 
 def with_markers_of(other: PackedLabels, own: PackedLabels) -> PackedLabels:
     """Gives labels that have no markers those of another cohort."""
     digests = {kind: digest for kind, digest in other.label_digests.items() if kind == "markers"}
-    return _within_limit(PackedLabels(own.label_digests | digests, own.sample_labels, other.marker_labels))
+    return _within_limit(
+        replace(other, label_digests=own.label_digests | digests, sample_labels=own.sample_labels)
+    )
 
 
 def _within_limit(packed: PackedLabels) -> PackedLabels:
@@ -96,7 +100,7 @@ def with_ids_in_blocks(packed: PackedLabels, digest: str, families: bool) -> Pac
     """From labels that have no sample IDs."""
     text = ids.marked(zlib.decompress(packed.sample_labels), families=families)
     digests = packed.label_digests | {"samples": digest}
-    return PackedLabels(digests, zlib.compress(text, label_limits.LEVEL), packed.marker_labels)
+    return replace(packed, label_digests=digests, sample_labels=zlib.compress(text, label_limits.LEVEL))
 
 
 def _as_json(part: models.Labels, **chosen: Any) -> bytes:

@@ -39,6 +39,7 @@ class PackedLabels(msgspec.Struct, frozen=True):
     label_digests: dict[str, str]
     sample_labels: bytes
     marker_labels: bytes
+    names_alleles: bool = False  # as in `CohortRecord`
 
 
 class UploadRecord(msgspec.Struct, frozen=True):
@@ -72,6 +73,7 @@ class CohortRecord(msgspec.Struct, frozen=True):
     batch_digest: str | None = None
     is_temporary: bool = False  # it holds numbers for a job, such as loadings
     lost_name: bool = False
+    names_alleles: bool = False  # its labels are known to name the allele that each marker counts
     lineage: str | None = None  # the ID of its first version, if it has ever had several
     earlier_count: int | None = None  # in a list, `facts` may have only the first and the last of many
 
@@ -106,7 +108,7 @@ def not_withdrawn(derived: str, user: str) -> str:
 
 _RECORD = f"""facts, user_name AS user, name, shared, size_bytes, label_digests, touched_at AS created_at,
     revision, source, parent, borrowed_from, batch_digest, is_temporary, lost_name,
-    lineage, earlier_count, {shared_with("id")}"""
+    names_alleles, lineage, earlier_count, {shared_with("id")}"""
 _NAMINGS = "(SELECT namings FROM users WHERE name = %(user)s)"
 _UPLOAD = f"""id, state, samples - shared_samples AS samples, markers, parent, borrowed_from, namings_seen,
     choice, unreserved_bytes, {_NAMINGS} AS namings,
@@ -215,7 +217,7 @@ _COMPLETED = """state = 'ready', name = %(name)s, shared = %(shared)s, facts = %
          WHERE p.id = cohorts.parent AND NOT cohorts.is_temporary AND cohorts.samples <= p.samples),
         %(source)s),
     label_digests = %(digests)s, sample_labels = %(samples)s, marker_labels = %(markers)s,
-    size_bytes = size_bytes + %(size)s, touched_at = clock_timestamp()"""
+    names_alleles = %(names_alleles)s, size_bytes = size_bytes + %(size)s, touched_at = clock_timestamp()"""
 # A view may read its grandparent's chunks only while its parent does, or it would be deleted with those.
 _CAN_BE_READ = """(nullif(%(view_of)s, parent) IS NULL
     OR (SELECT state IN ('ready', 'inherited') FROM cohorts viewed WHERE viewed.id = %(view_of)s)
@@ -243,7 +245,7 @@ _APPENDED = f"""state = 'ready', facts = %(facts)s, batch_digest = %(batch)s,
         {_OF_BASE}),
     samples = %(total)s, shared_samples = %(total)s - samples, checked_at = (SELECT b.checked_at {_OF_BASE}),
     label_digests = %(digests)s, sample_labels = %(samples)s, marker_labels = %(markers)s,
-    chunk_bytes = size_bytes - id_bytes,
+    names_alleles = (SELECT b.names_alleles {_OF_BASE}), chunk_bytes = size_bytes - id_bytes,
     size_bytes = size_bytes + %(size)s, touched_at = clock_timestamp()"""
 # By this very transaction, so that a late copy of the call moves no name.
 _JUST_GROWN = f"""EXISTS (
@@ -372,13 +374,22 @@ WHERE user_name = %(user)s AND (key ~ ('^' || lineage || '-[0-9a-f]{64}$')) IS N
 ORDER BY samples DESC
 """
 
+_CHARGE_COUNTS = f"""
+{ONE_AT_A_TIME}
+{RESERVING}
+UPDATE cohorts SET size_bytes = size_bytes + %(size)s, chunk_bytes = chunk_bytes + %(size)s, has_counts = true
+WHERE {OWN} AND state = 'ready' AND NOT has_counts AND {WITHIN_QUOTA} AND {UPLOAD_FITS};
+SELECT 1 FROM cohorts WHERE {OWN} AND state = 'ready' AND has_counts
+"""
+
+# A child with more samples than its parent is a merge. Its tiles have the pairs of another cohort's samples.
 _FILTERED_EARLIER = """
 SELECT old.facts, later.samples = whole.samples AS has_all
 FROM cohorts later JOIN cohorts whole ON whole.id = later.parent,
     json_array_elements(whole.facts -> 'earlier') AS version, LATERAL (
         SELECT * FROM cohorts WHERE parent = version ->> 0 AND state IN ('staging', 'ready') OFFSET 0) AS old
 WHERE later.id = %(id)s AND old.state = 'ready' AND old.user_name = %(user)s AND NOT old.is_temporary
-    AND old.markers = later.markers AND old.samples < later.samples
+    AND old.markers = later.markers AND old.samples < later.samples AND old.samples <= (version ->> 1)::int
 ORDER BY old.samples DESC LIMIT 3
 """
 
@@ -570,6 +581,7 @@ class Cohorts:
             "digests": as_json(labels.label_digests),
             "samples": labels.sample_labels,
             "markers": labels.marker_labels,
+            "names_alleles": labels.names_alleles,
             "size": (size := len(labels.sample_labels) + len(labels.marker_labels)),
             "quota": (quota := self._policy.quota_bytes),
         }
@@ -632,8 +644,20 @@ class Cohorts:
     async def labels(self, user: str, cohort_id: str, *, omit_markers: bool = False) -> PackedLabels | None:
         """The audit log records the read."""
         markers = "''::bytea" if omit_markers else "marker_labels"
-        rows = await self._read(user, cohort_id, f"label_digests, sample_labels, {markers} AS marker_labels")
+        columns = f"label_digests, sample_labels, {markers} AS marker_labels, names_alleles"
+        rows = await self._read(user, cohort_id, columns)
         return msgspec.convert(rows[0], PackedLabels) if rows else None
+
+    async def note_named_alleles(self, cohort_id: str) -> None:
+        """Records what the labels of an earlier version's cohort say, so that they need not be read again."""
+        sql = "UPDATE cohorts SET names_alleles = true WHERE id = %(id)s AND state = 'ready'"
+        await self._database.run(sql, {"id": cohort_id}, confirm=False)
+
+    async def charge_counts(self, cohort: CohortRecord, size: int) -> bool:
+        """Adds its markers' counts to a cohort's size, once. False if its owner or the store has no room."""
+        values = {"user": cohort.user, "id": cohort.facts.id, "size": size}
+        limits = {"quota": self._policy.quota_bytes, "room": self._room}
+        return bool(await self._database.run(_CHARGE_COUNTS, values | limits, confirm=False))
 
     async def record_read(self, user: str, cohort_id: str) -> bool:
         """Notes in the audit log that workers read the cohort for this user. False if the user may not."""

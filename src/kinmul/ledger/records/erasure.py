@@ -69,7 +69,7 @@ def _of_erased_users(table: str, condition: str, order: str) -> str:
 # stores for the user long after they were erased.
 ERASE_SOME = f"""
 WITH gone_jobs AS (
-    UPDATE jobs SET deleted_at = now(), a_name = NULL, b_name = NULL, lease_until = NULL,
+    UPDATE jobs SET deleted_at = now(), lease_until = NULL,
         state = CASE WHEN state IN ('queued', 'running') THEN 'cancelled' ELSE state END,
         ended_at = coalesce(ended_at, clock_timestamp())
     WHERE id = {_of_erased_users("jobs", "NOT deleted", "accepted_at")} RETURNING id, user_name

@@ -10,12 +10,16 @@ The coordinators' orphan scan sets a limit to that, however late it was.
 
 from collections.abc import Collection
 
+from psycopg.sql import quote
+
 from kinmul.config import PolicySettings
 from kinmul.ledger.access.audit import LOG
 from kinmul.ledger.database import Database
 from kinmul.ledger.records import usage
 from kinmul.ledger.records.cohorts import not_withdrawn
 from kinmul.ledger.records.erasure import ERASE_SOME, FAIL_JOBS_ON_ERASED
+from kinmul.ledger.records.ownership import fail
+from kinmul.ledger.records.room import HAS_LOST_ITS_ROOM
 
 # A deleted job's row stays this long, so that a late copy of its submission does not make it anew.
 KEY_MEMORY_S = 86400
@@ -158,6 +162,16 @@ UPDATE cohorts SET state = 'inherited' WHERE id = ANY (ARRAY(
     INTERSECT SELECT versions_with_heirs(lineage) FROM (SELECT DISTINCT lineage FROM batch) AS lineages))
 """
 
+_ROOM_TAKEN = (
+    "cohorts that others have stored since this job was accepted leave too little room for its table; ask "
+    "only for the values above a minimum, or ask the operator for more space"
+)
+_FAIL_JOBS_WITHOUT_ROOM = f"""{fail(quote(_ROOM_TAKEN))}
+WHERE id = ANY (ARRAY(
+    SELECT id FROM jobs WHERE active AND (state = 'queued' OR waits_for_bytes IS NOT NULL)
+        AND {HAS_LOST_ITS_ROOM} {_BATCH}))
+"""
+
 # It waits until that would at least halve the rows.
 SUM_UP_TOTALS = """
 WITH taken AS (
@@ -180,6 +194,7 @@ _COLLECT = ";".join(
         _RETURN_BORROWED,
         _DROP_TEMPORARY,
         FAIL_JOBS_ON_ERASED,
+        _FAIL_JOBS_WITHOUT_ROOM,
         _COLLECT_COHORTS,
         _SET_ASIDE_INHERITED,
         SUM_UP_TOTALS,
@@ -221,13 +236,13 @@ async def live_prefixes(database: Database, prefixes: Collection[str]) -> set[st
 
 
 class Garbage:
-    def __init__(self, database: Database, policy: PolicySettings) -> None:
+    def __init__(self, database: Database, policy: PolicySettings, room: int) -> None:
         self._database = database
-        self._policy = policy
+        self._limits = {"abandon_s": policy.abandon_uploads_s, "room": room}
 
     async def collect(self) -> None:
         """Adds tombstones for what was deleted, cancelled, abandoned or has expired, and is not needed."""
-        await self._database.run(_COLLECT, {"abandon_s": self._policy.abandon_uploads_s}, confirm=False)
+        await self._database.run(_COLLECT, self._limits, confirm=False)
 
     async def take_due(self, limit: int) -> list[str]:
         """Prefixes, written as 'tables/ID', that the caller is to empty. Their tombstones are replicated."""

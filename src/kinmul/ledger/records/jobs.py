@@ -171,7 +171,8 @@ _ONE = f"{_RECORDS} AND j.id = %(id)s"
 _ACCEPTED = f"{_RECORDS} AND (j.id = %(id)s OR j.key = %(key)s)"
 _MINE = "id = %(id)s AND NOT deleted AND (%(user)s IS NULL OR user_name = %(user)s)"
 _UNFINISHED = "FROM jobs WHERE active AND user_name = %(user)s"
-_KEY_TAKEN = "EXISTS (SELECT FROM jobs WHERE user_name = %(user)s AND key = %(key)s)"
+_KEY_IS_SPENT = "EXISTS (SELECT FROM jobs WHERE user_name = %(user)s AND key = spent_key(%(user)s, %(key)s))"
+_KEY_TAKEN = f"(EXISTS (SELECT FROM jobs WHERE user_name = %(user)s AND key = %(key)s) OR {_KEY_IS_SPENT})"
 # In a rolling upgrade, 0.3.0 could give its new kinds of plan to workers that misread them.
 _MAY_BE_MISREAD = "(t.protocol = 20 AND starts_with(t.version, '0.3.0'))"
 # A repair is no obstacle while the holders may still serve all that it computes.
@@ -258,11 +259,11 @@ _ACCEPT = f"""
 {ONE_AT_A_TIME}
 INSERT INTO jobs ({_REQUEST}, {_HOW}, forecast_s, bearable_losses, protocol, marker_lists)
 SELECT {_REQUESTED}, %(id)s, false, %(plan)s, %(grid_rows)s, %(grid_columns)s, %(triangle)s, %(stripes)s,
-    %(needs)s, %(work)s, %(size_class)s, %(rank)s, %(size)s, 'queued', %(forecast_s)s, %(bearable)s,
+    %(needs)s, %(work)s, %(size_class)s, %(rank)s, %(table_bytes)s, 'queued', %(forecast_s)s, %(bearable)s,
     %(protocol)s, %(lists)s
 WHERE (SELECT count(*) {_UNFINISHED}) < %(queued)s AND {WITHIN_QUOTA} AND {_COHORTS_HELD}
     AND {TABLE_CAN_FIT} AND NOT EXISTS (SELECT FROM tombstones WHERE prefix = 'tables/' || %(id)s)
-    AND NOT {_WITHDRAWN}
+    AND NOT {_WITHDRAWN} AND NOT {_KEY_TAKEN}
 ON CONFLICT DO NOTHING;
 {_LOG_USE}
 {_ACCEPTED}
@@ -276,7 +277,7 @@ WITH source AS (SELECT t.* {_REUSABLE} AND j.id = %(source)s AND {_MAY_PASS} FOR
 INSERT INTO jobs ({_REQUEST}, {_HOW}, ended_at, expires_at)
 SELECT {_REQUESTED}, id, content <> %(content)s, plan, {_GRID}, stripes, needs, 0, 0, 0, 0, 'done',
     clock_timestamp(), clock_timestamp() + make_interval(secs => %(keep_s)s)
-FROM source WHERE {_COHORTS_HELD} AND NOT {_WITHDRAWN} ON CONFLICT DO NOTHING;
+FROM source WHERE {_COHORTS_HELD} AND NOT {_WITHDRAWN} AND NOT {_KEY_TAKEN} ON CONFLICT DO NOTHING;
 {_LOG_USE}
 {_ACCEPTED}
 """
@@ -373,7 +374,8 @@ class Jobs:
             "protocol": plan.protocol,
             "lists": work.marker_lists,
             "bearable": work.bearable_losses,
-            "size": work.table_bytes,
+            "table_bytes": work.table_bytes,
+            "size": work.table_bytes + len(work.marker_lists or b""),
             "quota": self._policy.quota_bytes,
             "room": self._room,
             "queued": self._policy.queued_jobs_per_user,
@@ -472,7 +474,7 @@ class Jobs:
         if not row["fits"]:
             return over_quota("table", values["size"], row["stored"], values["quota"])
         if not row["can_fit"]:
-            return store_too_small(values["size"], row["largest"])
+            return store_too_small(values["table_bytes"], row["largest"])
         if row["unfinished"] >= values["queued"]:
             return too_many(row["unfinished"])
         if row["withdrawn"]:

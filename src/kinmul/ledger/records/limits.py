@@ -16,13 +16,13 @@ def backlog_limit(config: Config, live_workers: int) -> int:
     return config.policy.archive_backlog_bytes or live_workers * config.worker.tile_bytes // 4
 
 
-def outgrown(quota: int, room: int) -> str:
+def outgrown(quota: int, room: int, *, has_minimum: bool) -> str:
     store = f"the store's {room:,} bytes" if room else "the store"  # whose size may be measured
     limits = [store] + [f"your quota of {quota:,} bytes"] * (quota > 0)
-    return (
-        "so many values reach the minimum that the answer does not fit in what is left of "
-        f"{' or '.join(limits)}; raise the minimum, or delete cohorts or jobs"
-    )
+    lack = f"the answer does not fit in what is left of {' or '.join(limits)}"
+    if has_minimum:
+        return f"so many values reach the minimum that {lack}; raise the minimum, or delete cohorts or jobs"
+    return f"{lack}, since it is larger than was expected; delete cohorts or jobs"
 
 
 def over_quota(what: str, size: int, stored: int, quota: int) -> Refused:

@@ -132,10 +132,10 @@ IN_TWO_RACKS = """(
     FROM members WHERE name = ANY (holders))"""
 
 # `new` has the segments that are not good yet. One that was computed before must have the same entries again.
-# One whose tiles are all empty has no bytes, and so nothing to archive or to scrub. Only an answer of unknown
-# size can outgrow its budget. Then nothing is recorded. A done job that did not wait for a segment's
+# One whose tiles are all empty has no bytes, and so nothing to archive or to scrub. If the segments would
+# take a job beyond its budget, nothing is recorded. A done job that did not wait for a segment's
 # archiving does not wait for that of its new copies either, since the store may be away.
-_IS_BOUNDED = f"(state = 'running' AND {HAS_MINIMUM})"
+_IS_BOUNDED = "state = 'running'"  # a repair only replaces what was counted
 _ADD_SEGMENTS = f"""
 WITH new AS (
     SELECT DISTINCT ON (given.tile) given.*, 1 + cardinality(given.following) AS tiles,
@@ -208,7 +208,8 @@ FAIL = fail("%(reason)s")
 _STOP = f"UPDATE jobs SET waits_for_bytes = %(wants)s, epoch = epoch + 1, lease_until = NULL WHERE {_HELD}"
 _WITHIN_QUOTA = "(%(quota)s = 0 OR stored_bytes(user_name) - table_bytes + %(wants)s <= %(quota)s)"
 _OVER_QUOTA = f"{FAIL} WHERE {_HELD} AND table_bytes < %(wants)s AND NOT {_WITHIN_QUOTA};"
-_LARGEST = f"SELECT (SELECT {largest_beside('jobs.a, jobs.b')} FROM jobs WHERE id = %(id)s) AS bytes"
+_LARGEST = f"""SELECT {largest_beside("jobs.a, jobs.b")} AS bytes, {HAS_MINIMUM} AS has_minimum
+    FROM jobs WHERE id = %(id)s"""
 _RAISE_BUDGET = f"UPDATE jobs SET table_bytes = greatest(table_bytes, %(wants)s) WHERE {_HELD}"
 
 # A part that is sent again may have grown meanwhile, and the two may arrive in either order.
@@ -396,9 +397,10 @@ class Ownership:
         """Afterwards the job has the budget that it wants, or has stopped or failed."""
         ask = Ask(held["id"], job["wants"], job["accepted_at"], job["has"], granted_at=job["granted_at"])
         limits, per_user = self._limits(), self._config.policy.running_jobs_per_user
-        quota, reason = limits["quota"], outgrown(limits["quota"], limits["room"])
         no_job: Row = {"limit": 0, "per_user": per_user, "size_class": None, "lease_s": 0, "overdue": []}
         [largest] = await self._database.run(_LARGEST, limits | held, confirm=False)
+        quota = limits["quota"]
+        reason = outgrown(quota, limits["room"], has_minimum=largest["has_minimum"])
         for _ in range(TRIES):
             allocator, room = await self._claims.allocator(limits | no_job)
             # Headroom would count against a quota, and could fail another job of the same user.

@@ -92,7 +92,7 @@ _WHOLE = f"least(nullif(%(room)s::bigint, 0), (SELECT disk_bytes {_MEASURED}))"
 LARGEST_TABLE = f"{_WHOLE} / {SPARE} * {SPARE - 2}"
 
 
-def largest_beside(cohorts: str) -> str:
+def largest_beside(cohorts: str, other_bytes: str = "0") -> str:
     """The largest table of a job on these cohorts, or NULL if the store's size is unknown.
 
     They stay until it ends, with a view's parent and all earlier versions, and may take more than that tenth.
@@ -104,12 +104,22 @@ def largest_beside(cohorts: str) -> str:
         WHERE id = ANY (ARRAY(WITH inputs AS ({inputs})
             SELECT id FROM inputs UNION SELECT earlier_versions(id) FROM inputs)))"""
     return f"""(SELECT least({LARGEST_TABLE}, greatest(rest - whole / {SPARE}, rest / {SPARE + 1}, 0))
-        FROM (SELECT whole, whole - {kept} AS rest FROM (SELECT {_WHOLE} AS whole OFFSET 0) AS store
+        FROM (SELECT whole, whole - {kept} - {other_bytes} AS rest
+            FROM (SELECT {_WHOLE} AS whole OFFSET 0) AS store
             WHERE whole IS NOT NULL OFFSET 0) AS beside)"""
 
 
 LARGEST_BESIDE_COHORTS = largest_beside("%(a)s, %(b)s")
-TABLE_CAN_FIT = f"coalesce(%(size)s <= {LARGEST_BESIDE_COHORTS}, true)"
+TABLE_CAN_FIT = f"coalesce(%(table_bytes)s <= {LARGEST_BESIDE_COHORTS}, true)"
+
+# For a row of `jobs`. Even if all else went, the cohorts that others have stored since leave too little.
+_LATER_COHORTS = """(SELECT coalesce(sum(size_bytes), 0)::bigint FROM cohorts
+    WHERE state = 'ready' AND begun_at <= touched_at AND touched_at > jobs.accepted_at
+        AND user_name <> jobs.user_name AND NOT is_temporary)"""
+_WANTS = "coalesce(waits_for_bytes, table_bytes)"
+HAS_LOST_ITS_ROOM = f"""CASE WHEN {_WANTS} * {SPARE + 1} > (SELECT {FREE}) THEN {_WANTS}
+    BETWEEN {largest_beside("jobs.a, jobs.b", _LATER_COHORTS)} + 1
+    AND {largest_beside("jobs.a, jobs.b")} END"""
 
 ROOM = f"room AS MATERIALIZED (SELECT {CAPACITY} AS capacity, {FREE} AS free)"
 AS_ROOM = f"""(SELECT json_build_object(

@@ -9,7 +9,7 @@ from kinmul.config import Config, Node
 from kinmul.errors import Unavailable
 from kinmul.ledger import connect
 
-_WITH_SAMPLE_IDS = "cohorts", "id_blocks", "pg_statistic"
+_WITH_USERS_DATA = "cohorts", "id_blocks", "jobs", "pg_statistic"
 # ANALYZE keeps some short values of each column. No plan depends on those of the packed ones.
 _DROP_STATISTICS = """DELETE FROM pg_statistic USING pg_attribute
     WHERE (attrelid, attnum) = (starelid, staattnum) AND atttypid = 'bytea'::regtype"""
@@ -24,7 +24,7 @@ def rewrite_sample_ids(config: Config, node: Node) -> None:
     _run(config, node, _DROP_STATISTICS)
     if _run(config, node, _HAS_OLD_READER):
         raise Unavailable("a transaction can still see deleted rows, which would be copied too")
-    for table in _WITH_SAMPLE_IDS:
+    for table in _WITH_USERS_DATA:
         _run(config, node, f"VACUUM FULL {table}")
 
 
