@@ -10,13 +10,23 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N2915 | [After `start-anyway` in a store of four, deleted genotypes can stay in Ceph](N2915-start-anyway-leaves-unlisted-objects.md) | a testing model |
 | N1081 | [If the ledger has outgrown its memory, a block that goes blank is noticed only after some minutes](N1081-a-block-goes-blank-under-the-running-ledger.md) | a testing model |
 | R2621 | [Mixed traffic on one-core workers takes about twice as long as in 0.2.0](R2621-mixed-traffic-is-slower-than-in-0-2-0.md) | a run on 600 workers |
-| N2693 | [A matrix's frequencies and weights count against no quota](N2693-marker-lists-escape-the-quota.md) | a testing model |
 | N1424 | [One stalled worker can make a job of a fraction of a second take half as long again](N1424-a-stall-costs-a-short-job-over-a-quarter.md) | a reviewing model |
 
 ## Settled
 
 | | bug | found by |
 | --- | --- | --- |
+| N2960 | [A long first read holds its user's turn while the witnesses are away](N2960-a-long-first-read-holds-its-turn.md) | a testing model |
+| N2959 | [One matrix with long marker lists takes the whole pool down](N2959-marker-lists-take-the-pool-down.md) | a testing model |
+| N2958 | [A merge over plain HTTP does not compare the markers](N2958-a-merge-over-http-ignores-the-markers.md) | a testing model |
+| N2957 | [A haploid array gets the doubled matrix](N2957-a-haploid-array-gets-the-doubled-matrix.md) | a testing model |
+| N2956 | [A filtered cohort adopts a merged one's tiles, and keeps its pairs](N2956-a-filtered-cohort-adopts-a-merges-tiles.md) | a testing model |
+| N2955 | [A forecast tells a user that another has the same genotypes](N2955-a-forecast-tells-who-else-has-the-genotypes.md) | a testing model |
+| N2954 | [A deleted job's weights stay on the ledger's disk](N2954-a-deleted-jobs-weights-stay-on-the-disk.md) | a testing model |
+| N2953 | [A matrix's marker counts escape the quota](N2953-a-matrixs-counts-escape-the-quota.md) | a testing model |
+| N2952 | [A VanRaden matrix outgrows its reservation, and stops everybody's jobs](N2952-a-vanraden-matrix-outgrows-its-reservation.md) | a testing model |
+| N2951 | [A filtered frame escapes the test of its counted allele](N2951-a-filtered-frame-escapes-the-test-of-alleles.md) | a testing model |
+| N2693 | [A matrix's frequencies and weights count against no quota](N2693-marker-lists-escape-the-quota.md) | a testing model |
 | N2914 | [After `start-anyway` in a store of four, lost cohorts go unnamed for up to a day](N2914-start-anyway-names-no-loss.md) | a testing model |
 | N2913 | [After `accept-loss`, a list of pairs that was done before the lost time cannot be read](N2913-an-old-ledger-loses-a-packed-result.md) | a testing model |
 | N2866 | [Examples and a limit of the manual are wrong](N2866-the-manuals-examples-fail.md) | a testing model |
