@@ -355,7 +355,10 @@ class Researcher(Caller):
     def compute(self, a=None):
         a, known, pick = a or self.random.choice(self.cohorts), self.world.cohorts, self.random
         samples, markers = known[a]["shape"]
-        b = pick.choice([None, *(id for id in self.cohorts if known[id]["shape"][1] == markers)])
+        # Two arrays that were filtered apart have other markers, even if they have equally many.
+        filtered = {id for id in (a, *self.cohorts) if known[id]["shape"][1] != known[id]["recipe"][2]}
+        alike = (id for id in self.cohorts if id == a or not filtered >= {a, id})
+        b = pick.choice([None, *(id for id in alike if known[id]["shape"][1] == markers)])
         entries = samples * known[b or a]["shape"][0]
         options = pick.choice([{}, {}, {}, {"reducer": "above"}, {"reducer": "kinship"}, {"reducer": "grm"}])
         if options == {"reducer": "above"}:

@@ -176,7 +176,9 @@ class Researcher:
             return None
         usable = usable[-8:] if self.random.random() < 0.7 else usable
         a = self.random.choice(usable)
-        b = self.random.choice([one for one in usable if one.markers == a.markers])
+        # Two arrays that were filtered apart have other markers, even if they have equally many.
+        alike = [one for one in usable if one.recipe == a.recipe or not (one.recipe.maf and a.recipe.maf)]
+        b = self.random.choice([one for one in alike if one.markers == a.markers])
         sent = {"a": a.id, "b": None if a == b else b.id, "key": secrets.token_hex(8), **self.choices(a, b)}
         with ThreadPoolExecutor(1) as beside:
             if self.random.random() < 0.15:

@@ -5,7 +5,7 @@ completed by the other cohort's markers at which it is 0/0, and the complete lis
 No genotype is moved here.
 """
 
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Hashable, Sequence
 from dataclasses import dataclass, replace
 from typing import NamedTuple
@@ -16,7 +16,7 @@ from kinmul.data.cohorts import absent, filling
 from kinmul.data.cohorts.absent_steps import ADDED_SITES, FILLED_SITES, NEVER_ALIGNED, UNSHARED_CHROMOSOMES
 from kinmul.data.cohorts.alignment import Alignment, align_markers, either_is_few, refuse_alignment
 from kinmul.data.cohorts.files import natural
-from kinmul.data.cohorts.lines import Lines, lines_of
+from kinmul.data.cohorts.lines import Lines, Place, lines_of
 from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.source import Source
 from kinmul.data.cohorts.view import Numbers
@@ -151,28 +151,26 @@ def _with_named_alts(left: _Complete, right: _Complete) -> tuple[list[Marker], l
 
     It matches where that side is 0/0, so it must do so whatever variant that side has there.
     """
-    lists = left.markers[:], right.markers[:]
-    sources = [number for number, own in enumerate((right, left)) if own.side.is_sparse]  # of the 0/0 sites
-    if not sources:
-        return lists
-    first = (left, right)[sources[0]]
-    unnamed = {
-        place
-        for place, marker in zip(first.places, first.markers, strict=True)
-        if marker.counted in (UNKNOWN_ALLELE, "0")
-    }
-    lines: defaultdict[Hashable, tuple[list[int], list[int]]] = defaultdict(lambda: ([], []))
-    for number, own in enumerate((left, right) if unnamed else ()):
-        for at, place in enumerate(own.places):
-            if place in unnamed:
-                lines[place, own.markers[at].alleles[1]][number].append(at)
-    for pair in lines.values():
-        if len(pair[0]) == len(pair[1]) == 1:
-            both = [lists[number][at] for number, (at,) in enumerate(pair)]
-            if all(both[n].alleles[0] == UNKNOWN_ALLELE and filling.is_fillable(both[n]) for n in sources):
-                for number, (at,) in enumerate(pair):
-                    lists[number][at] = both[number]._replace(counted="N")
-    return lists
+    ours, theirs = left.markers[:], right.markers[:]
+    if not (left.side.is_sparse or right.side.is_sparse):
+        return ours, theirs
+    full = right if left.side.is_sparse else left
+    pairs = zip(full.places, full.markers, strict=True)
+    unnamed = {place for place, marker in pairs if marker.counted in (UNKNOWN_ALLELE, "0")}
+    of_left, of_right = _lone_lines(left, unnamed), _lone_lines(right, unnamed)
+    for key in of_left.keys() & of_right.keys():
+        i, j = of_left[key], of_right[key]
+        copied = [marker for marker, to in ((ours[i], right), (theirs[j], left)) if to.side.is_sparse]
+        if all(marker.alleles[0] == UNKNOWN_ALLELE and filling.is_fillable(marker) for marker in copied):
+            ours[i], theirs[j] = ours[i]._replace(counted="N"), theirs[j]._replace(counted="N")
+    return ours, theirs
+
+
+def _lone_lines(own: _Complete, places: set[Place]) -> dict[tuple[Place, str], int]:
+    """Returns the markers at these places that share their REF with no other, by their place and REF."""
+    keys = {at: (place, own.markers[at].alleles[1]) for at, place in enumerate(own.places) if place in places}
+    counts = Counter(keys.values())
+    return {key: at for at, key in keys.items() if counts[key] == 1}
 
 
 def _require_words(a: Lines, b: Lines, found: Alignment, shared: int) -> None:
