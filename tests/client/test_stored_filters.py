@@ -233,7 +233,7 @@ def test_verify_finds_the_word_of_each_batch(user, tmp_path):
 def test_a_merged_file_that_was_stored_unasked_is_refused(user, tmp_path, monkeypatch):
     client, people = user("ann"), study(30, 201)
     people.calls[people.calls == 0] = 3
-    monkeypatch.setattr("kinmul.data.cohorts.absent.settle_calls", lambda source, _: source)
+    monkeypatch.setattr("kinmul.data.cohorts.absent.settle_calls", lambda source, *_: source)
     stored = client.upload(write(people, tmp_path / "merged.vcf"), missing="pairwise")
     with pytest.raises(kinmul.Refused, match="again with --absent merged"):
         kinmul.kinship(stored, missing="pairwise", client=client)
