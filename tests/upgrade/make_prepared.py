@@ -73,7 +73,7 @@ def fill(ada, files):
     }
 
 
-def main(folder, target):
+def main(folder, target, fill=fill):
     (cluster := Cluster(folder / "cluster")).dir.mkdir()
     (files := folder / "files").mkdir()
     write_files(files)

@@ -59,8 +59,8 @@ RESULTS = {
 }
 
 
-def unpack(folder):
-    with tarfile.open(Path(__file__).with_name("5be2bace.tar.xz")) as archive:
+def unpack(folder, commit="5be2bace"):
+    with tarfile.open(Path(__file__).with_name(f"{commit}.tar.xz")) as archive:
         archive.extractall(folder)
     return json.loads((folder / "facts.json").read_text())
 
