@@ -20,6 +20,7 @@ from kinmul.bundled.ceph.programs import COPIES, FEWEST_COPIES, MONITORS
 from kinmul.bundled.ceph.reports import Report
 from kinmul.config import Node
 from tests.integrity.test_every_election import reachable
+from tests.open_bugs.marker import BugShows, open_bug
 
 EVENTS = {3: 7, 4: 5}  # by the number of nodes
 NODES = [Node(name=f"store-{n}", role="store", host=f"10.0.0.{n}", port=7300) for n in range(5)]
@@ -186,6 +187,14 @@ def test_they_go_on_if_no_other_node_than_the_dead_one_was_away(size):
                 cuts += 1
                 assert go_on(store, disks, dead), store
     assert cuts > 10 * size
+
+
+@open_bug("N2916")
+def test_four_go_on_if_one_left_just_before_the_others_and_no_disk_is_old():
+    for store in every_history(4, events=2):
+        for dead in store.up if len(store.up) == 3 else ():
+            if not go_on(store, {n: disk for n, disk in enumerate(store.disks) if n != dead}, dead):
+                raise BugShows
 
 
 def test_of_three_nodes_one_that_was_in_service_is_enough():
