@@ -7,6 +7,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
+| N2916 | [A store of four waits for its dead machine if another lost power some seconds before the rest](N2916-a-store-of-four-waits-after-an-uneven-cut.md) | a testing model |
 | N2915 | [After `start-anyway` in a store of four, deleted genotypes can stay in Ceph](N2915-start-anyway-leaves-unlisted-objects.md) | a testing model |
 | N1081 | [If the ledger has outgrown its memory, a block that goes blank is noticed only after some minutes](N1081-a-block-goes-blank-under-the-running-ledger.md) | a testing model |
 | R2621 | [Mixed traffic on one-core workers takes about twice as long as in 0.2.0](R2621-mixed-traffic-is-slower-than-in-0-2-0.md) | a run on 600 workers |
