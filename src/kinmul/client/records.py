@@ -74,6 +74,7 @@ class JobReport(TypedDict):
     ended_at: str | None
     expires_at: str | None
     version: str | None  # of the kinmul that planned its table
+    service_version: str | None  # of the coordinator that wrote this report
 
 
 class StepRecord(TypedDict):
