@@ -2,7 +2,7 @@
 
 Status: fixed. Found by a testing model.
 
-**How it showed.** With the first fix of [N2901](N2901-a-suspicion-is-final.md), which was never released, a block of `users` was blank and the operator accepted that. Bob's old token then logged in as a new user.
+**How it showed.** With the first fix of [N2901](N2901-a-suspicion-is-final.md), which was never released, a block of `users` was blank and the operator accepted that. Bob's old token then logged in as a new user. With a block of `cohorts`, the command itself failed each time.
 
 **Cause.** The indexes still led into the blank block, and PostgreSQL put new rows there. Two replicas could also go on with different lost blocks.
 

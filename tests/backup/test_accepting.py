@@ -4,6 +4,7 @@ import asyncio
 from pathlib import Path
 from unittest.mock import AsyncMock, Mock
 
+import psycopg
 import pytest
 from msgspec.structs import replace
 from psycopg.conninfo import make_conninfo
@@ -336,3 +337,20 @@ async def test_segments_that_were_packed_in_the_lost_time_are_found(site: Site):
     await go_back(site, "ledger")
     await accept(site)
     assert [await site.store.get(keys.table_tile(job, digest(part))) for part in parts] == parts
+
+
+@pytest.mark.parametrize("table", ["users", "cohorts", "jobs"])
+async def test_no_row_refers_to_a_lost_one_afterwards(desk: Desk, table: str):  # noqa: F811
+    """N2917. A backup is loaded under the foreign keys."""
+    await desk.furnish()
+    await desk.enrol_holders()
+    job, sql = await desk.done(), desk.server.sql
+    await desk.ledger.sharing.add_member("ann", "ann:lab", "bob")
+    with psycopg.connect(connect.dsn(desk.server.config), user=connect.SUPERUSER, autocommit=True) as link:
+        link.execute(f"SET session_replication_role = replica; DELETE FROM {table}")
+    with connect.short_connection(desk.server.config) as link:
+        reconciling.mend_references(link)
+    definitions = "format('ALTER TABLE %s ADD %s', conrelid::regclass, pg_get_constraintdef(oid))"
+    keys = sql(f"SELECT {definitions} FROM pg_constraint WHERE contype = 'f'")
+    sql(f"BEGIN; {'; '.join(keys)}; ROLLBACK")
+    assert len(keys) > 10 and sql("SELECT id FROM jobs") == [job] * (table != "jobs")

@@ -79,7 +79,7 @@ def test_an_accepted_blocks_keys_lead_to_no_new_row_and_it_is_guarded_again(serv
     server.damage.write_text("a block is lost")
     damage.accept(server)
     with connected(server) as connection:
-        rewriting.rebuild_indexes_after_damage(server.config)
+        assert rewriting.reindex_after_loss(server.config)
         connection.execute("INSERT INTO t SELECT generate_series(2001, 2100); SET enable_seqscan = off")
         assert connection.execute("SELECT n FROM t WHERE ctid = '(4,1)'").fetchall() == [(2001,)]
         assert connection.execute("SELECT ctid FROM t WHERE n BETWEEN 905 AND 999").fetchall() == []
@@ -125,25 +125,24 @@ def test_a_start_after_a_crash_keeps_no_old_log_for_later_use(server):
     assert ask(server, "SELECT count(*) FROM keyless WHERE name = 'PATIENT-7'") == ["4"]
 
 
-def test_the_operator_can_go_on_with_the_only_ledger_and_every_token_then_ends():
+def test_the_operator_can_go_on_with_the_only_ledger_and_every_token_then_ends(tmp_path):
     with running(workers=2) as cluster:
         admin, ledger, calls = cluster.connect(), cluster["ledger-0"], np.eye(4, dtype=np.int8)
         token, job = admin.add_user("ada"), admin.submit(admin.upload(calls))
         job.wait(archived=True)
         with connect.short_connection(cluster.config) as link:
-            link.execute("CREATE TABLE spare (n int PRIMARY KEY); INSERT INTO spare VALUES (1)")
-            [(heap,)] = link.execute("SELECT pg_relation_filepath('spare')")
+            [(heap,)] = link.execute("SELECT pg_relation_filepath('cohorts')")
         ledger.stop()
         sound_disks.spoiling(ledger.name)
         write(ledger.dir / "data" / heap, bytes(8192))
         ledger.restart()
         wait_until(lambda: not ledger.alive, "the ledger to refuse")
 
-        def run(command):
-            argv = [*KINMUL, command, "--config", cluster.dir / "cluster.toml"]
+        def run(*command):
+            argv = [*KINMUL, *command, "--config", cluster.dir / "cluster.toml"]
             return subprocess.run(argv, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
 
-        assert "table spare" in (said := run("doctor").stdout) and "accept-loss" in said
+        assert "table cohorts" in (said := run("doctor").stdout) and "accept-loss" in said
         assert "once more" in run("accept-loss").stdout
         ledger.restart()
         wait_until(lambda: "has gone back" in run("doctor").stdout, "the ledger to wait for the operator")
@@ -154,3 +153,7 @@ def test_the_operator_can_go_on_with_the_only_ledger_and_every_token_then_ends()
         assert np.array_equal(admin.job(job.id).result()[:, :], calls)
         with pytest.raises(kinmul.Refused, match="token"):
             cluster.connect(token).me()
+        assert (done := run("backup", tmp_path)).returncode == 0, done.stdout
+    with running(workers=2) as cluster:
+        assert (done := run("restore", tmp_path)).returncode == 0, done.stdout
+        assert np.array_equal(cluster.connect().job(job.id).result()[:, :], calls)

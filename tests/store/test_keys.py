@@ -70,3 +70,4 @@ async def test_a_restored_machine_does_not_bring_the_former_key_back(tmp_path: P
         assert await Store(present).get(KEY) == SECRET
         [problem] = keys.problems(present, reports.of_all(present))
         assert problem.startswith(f"{first} has a withdrawn store key")
+        assert "a newer or a fresh one" in next(keys.problems(former, reports.of_all(present)))

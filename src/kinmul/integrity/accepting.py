@@ -47,14 +47,17 @@ async def _accept(config: Config, keep_access: bool, ledger: Marks, store: Store
         await ledger.settle(config)
 
     async def prepare(loss: marks.Loss) -> None:
-        if loss.of_ledger and not config.external.ledger_dsn:
-            rewriting.rebuild_indexes_after_damage(config)
+        may_be_damaged = (
+            loss.of_ledger and not config.external.ledger_dsn and rewriting.reindex_after_loss(config)
+        )
         with short_connection(config, _DEADLINE_S) as connection:
             schema.require_current(connection)
             if loss.of_store:
                 scrubbing.suspect_all(config)
             if loss.of_ledger:
                 await _follow_the_store(config, connection, loss.at.ledger, done)
+            if may_be_damaged:  # now that a lost cohort's chunks have been found to be unknown
+                reconciling.mend_references(connection)
             if loss.of_ledger and not keep_access:
                 with connection.transaction():
                     done.ended = reconciling.end_all_access(connection)

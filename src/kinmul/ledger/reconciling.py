@@ -61,6 +61,26 @@ INSERT INTO tombstones (prefix, due_at)
 SELECT unnest(%(prefixes)s::text[]), now() + make_interval(secs => %(after_s)s) ON CONFLICT DO NOTHING
 """
 
+# A lost user or cohort gets a row again, as if revoked or deleted, so that the results stay. Whatever else
+# refers to a lost row goes, the jobs last, since other rows refer to those.
+_MEND_REFERENCES = """
+INSERT INTO users (name, admin) SELECT user_name, false
+FROM (SELECT user_name FROM cohorts UNION SELECT user_name FROM jobs) AS owners ON CONFLICT DO NOTHING;
+INSERT INTO cohorts (id, user_name, state, samples, markers, size_bytes)
+SELECT input, user_name, 'collected', 0, 0, 0 FROM jobs, unnest(ARRAY[a, b]) AS input
+WHERE input IS NOT NULL AND NOT EXISTS (SELECT FROM cohorts WHERE id = input) ON CONFLICT DO NOTHING;
+DO $$ DECLARE key record; BEGIN
+    FOR key IN SELECT conrelid::regclass AS child, own.attname AS own, confrelid::regclass AS parent,
+            theirs.attname AS theirs
+        FROM pg_constraint JOIN pg_attribute own ON (own.attrelid, own.attnum) = (conrelid, conkey[1])
+            JOIN pg_attribute theirs ON (theirs.attrelid, theirs.attnum) = (confrelid, confkey[1])
+        WHERE contype = 'f' AND connamespace = current_schema()::regnamespace
+        ORDER BY conrelid = 'jobs'::regclass
+    LOOP EXECUTE format(
+        'DELETE FROM %s c WHERE %I IS NOT NULL AND NOT EXISTS (SELECT FROM %s p WHERE p.%I = c.%I)',
+        key.child, key.own, key.parent, key.theirs, key.own);
+    END LOOP; END $$
+"""
 _PARTLY_ARCHIVED = """
 SELECT id || jobs.attempt, json_agg(json_build_array(digest, size_bytes) ORDER BY tile),
     array_remove(array_agg(DISTINCT pack), NULL)
@@ -123,6 +143,11 @@ def delete_again(connection: Connection, deleted: Collection[str], restarted: Co
 def unknown(connection: Connection, held: Collection[str]) -> list[str]:
     """Those of these prefixes that belong to none of the ledger's cohorts and jobs."""
     return [prefix for (prefix,) in connection.execute(_UNKNOWN, {"prefixes": list(held)})]
+
+
+def mend_references(connection: Connection) -> None:
+    """Deals with rows that refer to those of a lost block. A backup with them could not be restored."""
+    connection.execute(_MEND_REFERENCES.encode())
 
 
 def partly_archived(connection: Connection) -> list[tuple[str, list[tuple[str, int]], list[str]]]:

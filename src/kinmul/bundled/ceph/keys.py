@@ -26,7 +26,9 @@ def chosen(nodes: Sequence[Node], reports: Reports) -> str:
 
 def problems(config: Config, reports: Reports) -> Iterator[str]:
     for node, report in reports.items():
-        if report.key in _withdrawn(reports):
+        if report.key == fingerprint(config) and report.key in _withdrawn(reports):
+            yield f"{node.name} and this file have a withdrawn store key; give all a newer or a fresh one"
+        elif report.key in _withdrawn(reports):
             yield f"{node.name} has a withdrawn store key; restart it with the present cluster.toml"
         elif report.key and report.key != fingerprint(config):
             yield f"{node.name} has another store key than this file; restart all nodes with the same one"

@@ -47,15 +47,17 @@ def remove_old_segments(config: Config, node: Node) -> None:
     _run(config, node, "CHECKPOINT")
 
 
-def rebuild_indexes_after_damage(config: Config) -> None:
-    """An entry that leads into a lost block would otherwise come to lead to whichever row is put there."""
+def reindex_after_loss(config: Config) -> bool:
+    """Rebuilds all indexes if the ledger may be on a damaged disk, and returns whether it may.
+
+    An entry that leads into a lost block would otherwise come to lead to whichever row is put there.
+    """
     try:
         with psycopg.connect(connect.dsn(config), user=connect.SUPERUSER, autocommit=True) as connection:
-            if connection.execute("SELECT current_setting(%s, true)", [connect.LOST_UNTIL]).fetchone() != (
-                None,
-            ):
-                for kind in "SYSTEM", "DATABASE":
-                    connection.execute(f"REINDEX {kind} {connect.DATABASE}".encode())
+            [(lost_until,)] = connection.execute("SELECT current_setting(%s, true)", [connect.LOST_UNTIL])
+            for kind in ("SYSTEM", "DATABASE") if lost_until else ():
+                connection.execute(f"REINDEX {kind} {connect.DATABASE}".encode())
+            return bool(lost_until)
     except psycopg.Error as error:
         raise Unavailable(f"the ledger's indexes were not rebuilt: {error}") from None
 
