@@ -252,3 +252,17 @@ def test_only_so_many_segments_rest_as_each_holder_has_room_for(monkeypatch):
     assert asked_for(resting_backlog(*tiles, room=4_000_000), 0) == {("t", 2), ("t", 3)}
     monkeypatch.setattr(rules, "MOST_RESTING", 4)
     assert asked_for(resting_backlog(*tiles), 0) == {("t", 6)}
+
+
+@pytest.mark.parametrize("store_works", [True, False])
+def test_holders_copy_small_segments_once_they_overtake_a_frozen_gateway(store_works):
+    """N3012. Other tables keep this archiver's lease alive, so nobody else would help."""
+    backlog, copied = backlog_of(streams=16), set()
+    for second in range(20):
+        if second < 8:  # more packs than the gateway is given at once
+            backlog.add(replace(tile(0, f"pairs{second}"), size_bytes=500), pack_at=second)
+        backlog.add(tile(second, "dense"))
+        calls = [call for call in calls_at(backlog, second) if not call.packed]
+        copied |= {entry.tile.table_id for call in calls for entry in call.entries}
+        answer(backlog, calls if store_works else [], second)
+    assert copied == {"dense", *(f"pairs{number}" for number in range(8) if store_works)}

@@ -67,6 +67,8 @@ class Call:
     only_looks: bool = False  # no worker answered, so a tile that is not in the store is not lost yet
     began: float = 0
     late_at: float = 0
+    overtaken_at: float = math.inf  # of a pack: when a holder first stored a tile while it was late
+    is_stuck: bool = False  # holders have gone on storing tiles, so the fault is the gateway's
 
     @property
     def sizes(self) -> list[float]:
@@ -160,7 +162,7 @@ class Backlog:
         wanted_first: list[tuple[Entry, str]] = []
         others: list[tuple[Entry, str]] = []
         lost, to_pack = [], defaultdict[str, list[Entry]](list)
-        resting = self._resting(now)
+        resting, can_pack = self._resting(now), not any(call.is_stuck for call in self._calls)
         self.only_rests = 0 < len(resting) == sum(map(len, self.tables.values()))
         for entry in self._in_turn(now):
             wanted = entry.wanted_until > now
@@ -169,6 +171,8 @@ class Backlog:
             if entry in resting:
                 entry.stuck = True
                 continue
+            if not can_pack:
+                entry.pack_at = None
             if entry.pack_at is not None and not wanted:
                 to_pack[entry.tile.table_id] += [] if entry.calls else [entry]
                 continue
@@ -234,6 +238,8 @@ class Backlog:
                 self._relay_failed(entry, now)
             else:
                 entry.lacking.add(call.holder)
+        if answer.stored and call.holder != RELAY:
+            self._overtake_late_packs(now)
         if answer.stored or answer.lacking or answer.no_room:
             self._failing.discard(call.holder)
         elif call.holder != RELAY:
@@ -259,6 +265,12 @@ class Backlog:
                     resting.add(entry)
                     taken.update(dict.fromkeys(tile.holders, tile.size_bytes))
         return resting
+
+    def _overtake_late_packs(self, now: float) -> None:
+        """Notes that a holder has stored a tile. A pack that only waits for the store stays a pack."""
+        for pack in (call for call in self._calls if call.packed and now > call.late_at):
+            pack.overtaken_at = min(pack.overtaken_at, now)
+            pack.is_stuck = now >= pack.overtaken_at + UNRELAYED_S
 
     def _relay_failed(self, entry: Entry, now: float) -> None:
         """Holders that keep sending the tile neither to the store nor here are taken to lack it."""
