@@ -27,7 +27,7 @@ class Asked(RequestBody):
         default=False,
         description="Also gives `chunks` of a dense table whose job still runs. Their digests are not final.",
     )
-    download: Key | None = Field(default=None, description="It has no effect. Clients of 0.3.0 send it.")
+    download: Key | None = Field(default=None, description="It has no effect.")
 
 
 class Signed(ResponseBody):
