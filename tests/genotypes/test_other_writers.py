@@ -66,7 +66,7 @@ def test_a_negative_position_excludes_a_marker_of_vcf_zarr(tmp_path):
 def test_a_bare_array_beside_a_labelled_cohort_is_warned_of_when_both_are_stored(method, options):
     client = Client.__new__(Client)
     client.cohort = lambda name: SimpleNamespace(
-        info=SimpleNamespace(has_marker_labels=name == "york", source=None)
+        info=SimpleNamespace(has_marker_labels=name == "york", names_alleles=False)
     )
     client.submit_request = lambda request, _: request
     with pytest.warns(UserWarning, match="paired by position"):

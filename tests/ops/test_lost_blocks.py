@@ -236,7 +236,7 @@ def test_a_table_that_was_just_rewritten_accuses_nothing(server):
 
 
 def test_a_table_that_has_lost_a_block_is_not_rewritten(server, monkeypatch):
-    monkeypatch.setattr(erasing.rewriting, "_WITH_SAMPLE_IDS", ["t"])
+    monkeypatch.setattr(erasing.rewriting, "_WITH_USERS_DATA", ["t"])
     monkeypatch.setattr(erasing, "_LOG_SHARE", 0)
     monkeypatch.setattr(erasing, "_REST_SHARE", -1)
     server.ready.touch()
