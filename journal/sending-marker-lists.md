@@ -14,7 +14,9 @@ On a link that gave each of six workers 0.67 MB/s, no such call ever ended. The 
 Before, a held-back plan was sent empty, and the worker asked for it again at once. With 600 waiting workers that would have been a busy loop.
 A worker that does not answer holds its share for 5 s.
 
-**The result.** RESULT
+**The result.** On the same link, the matrix was done after 29 s and 49 MB. All six workers were live at every look, and another user's tiny job took at most 1.3 s, where it had stood still.
+That is one run. In another, the submission itself failed, since no worker was live while the genotypes were to be counted. No list had been sent by then, and the machine had nearly twice as many busy threads as cores.
+Its logs were not kept, so its cause is unknown. A count's answer has 16 bytes for each marker and shares the connection with the worker's reports, which may be the same mistake in the other direction.
 
 **What is left.** The coordinator still sends a copy to each worker. By arithmetic, 14 MB to 600 workers at 400 MB/s take 21 s, and 1 MB for an array of 60,000 markers takes 1.5 s.
 The whole link must carry one job's lists within about 5 s.
