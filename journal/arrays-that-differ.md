@@ -33,6 +33,10 @@ A constant for each component would have needed a new field in the `.loadings` f
 A test of spanning alone, as PC-Relate makes, was not enough either. If a fifth of an ancestry has a marker, its slope is right, but its frequency is mostly the other ancestry's. So the mean of the component is tested too.
 A false alarm costs a marker's loading, which loses precision and moves nobody. With calls missing at random, under 1 marker in 1,000 loses it.
 
+**That false alarm was underrated.** A testing model added nine samples of low coverage to 600. Each became a strong component, a marker kept its loading only if all nine had it, and projections were noise.
+Counting a component's carriers would not have helped a real group of low coverage. A floor on the markers that are left would have failed two large arrays with a small overlap. What marks an array is that its samples
+lack the *same* markers, and the variance of the sums between markers measures how many do. A test now counts only from ten of them. An ancestry of fewer on a small array keeps the old fault.
+
 A minority of 30 at 4,000 markers is still projected 7% too near to the others. That is the shrinking of any projection: its training samples fit their own noise.
 
 ## Small overlaps

@@ -39,6 +39,17 @@ def test_markers_keep_their_loadings_if_calls_are_missing_regardless_of_ancestry
     assert np.isnan(run(planned(3, np.ones(400, bool)), calls).by_marker[:, 0]).mean() < 0.001
 
 
+@pytest.mark.parametrize("kind", ["outliers", "an ancestry", "typed twice"])
+def test_samples_that_lack_their_own_markers_take_away_no_loading(kind):
+    calls, rng = two_populations([200, 40], 6000, 0.1), np.random.default_rng(1)
+    if kind == "typed twice":
+        calls[:9], calls[:9, 1500:] = calls[9:18], 3
+    else:
+        few = calls[:9] if kind == "outliers" else calls[200:]
+        few[:] = np.where(rng.random(few.shape) < 0.7, 3, 2 * (rng.random(few.shape) < few / 2))
+    assert not np.isnan(run(planned(10, np.ones(240, bool)), calls).by_marker).any()
+
+
 def two_arrays(shared, on_second, drift=0.01):
     calls = two_populations([150, 150], 10_000 - shared, drift)
     calls[~on_second, 5000:] = calls[on_second, : 5000 - shared] = 3

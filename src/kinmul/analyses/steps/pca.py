@@ -285,7 +285,9 @@ class Pca(Analysis, frozen=True, tag="pca"):
             is_strong = np.isin(
                 np.arange(self.components), list(_outstanding(genotypes, found, trains, rates))
             )
-            represent = yield from representative.markers(found.vectors[is_strong], trains, training_calls)
+            represent = yield from representative.markers(
+                found.vectors[is_strong], trains, training_calls, rates
+            )
             fits, one_sided = fits & represent, int(np.count_nonzero(~represent))
             if one_sided > MOST_MISPLACEMENT * genotypes.markers:
                 misplaces, means = True, is_strong * dense.total(found.vectors.T.astype(float)) / count

@@ -7,6 +7,11 @@ sample towards the others. Such a marker gets no loading, which costs precision 
 Let x be a component, scaled to a mean square of 1. Among a marker's called samples, the mean of x says
 whether they lie to one side. The mean of x² says whether the component's carriers are among them, which the
 mean of x does not show for a small minority. Either counts only if it differs by more than chance.
+
+Either also counts only if many samples lack the same markers. Samples that each lack their own, as those of
+low coverage do, leave every marker equally one-sided, so leaving some out would only lose precision. If k
+equal samples lack the same markers, a sum over the called samples varies k times as much between markers as
+it would if each lacked them independently.
 """
 
 import math
@@ -22,12 +27,16 @@ from kinmul.arithmetic.thin.dense import Matrix, Vectors
 
 MOST_SHIFT = 0.05  # of the mean of x. It moves a projection by as much of the component's length
 MOST_LACKING = 0.25  # of the mean of x²
+LEAST_TOGETHER = 10  # that k
 
 
 def markers(
-    vectors: Vectors, trains: NDArray[np.bool_], calls: NDArray[np.int64]
+    vectors: Vectors, trains: NDArray[np.bool_], calls: NDArray[np.int64], rates: Matrix
 ) -> Steps[NDArray[np.bool_]]:
-    """`vectors` are the strong components of the training samples, and `calls` count those at each marker."""
+    """`vectors` are the strong components of the training samples, and `calls` count those at each marker.
+
+    `rates` are all samples' call rates.
+    """
     count, found = vectors.shape[1], np.ones(len(calls), bool)
     scatter = np.sqrt(1 / calls - 1 / count)  # of the mean of a random choice, if all have a variance of 1
     for vector in vectors:
@@ -36,7 +45,9 @@ def markers(
         columns[:, trains] = [each - dense.total(each) / count for each in (x, x * x)]
         deviations = np.sqrt(dense.total(np.square(columns.T)) / count)
         _, sums = yield from called_fit.sums(columns, slice(None))
-        shift, excess = sums / calls
+        between = dense.total(np.square(sums.T - dense.total(sums.T) / len(calls))) / len(calls)
+        independently = dense.total((np.square(columns) * rates * (1 - rates)).T)
+        shift, excess = sums / calls * (between > LEAST_TOGETHER * independently)[:, None]
         found &= np.abs(shift) <= np.maximum(MOST_SHIFT, SCATTERS * deviations[0] * scatter)
         found &= -excess <= np.maximum(MOST_LACKING, SCATTERS * deviations[1] * scatter)
     return found

@@ -288,7 +288,10 @@ class _Relationships:
         sums = sum(self._cohort.each(lambda rows, codes: recheck_pca.sums_over_calls(codes.T, spread[rows])))
         gaps = sums / called[:, None] - both.mean(axis=0)
         beyond_chance = np.abs(gaps) > 4 * np.outer(np.sqrt(1 / called - 1 / len(x)), both.std(axis=0))
-        shifts, excesses = np.hsplit(gaps * beyond_chance, 2)
+        rates = self._calls / len(called)
+        independently = (np.square(both - both.mean(axis=0)) * rates * (1 - rates)).sum(axis=0)
+        together = (gaps * called[:, None]).var(axis=0) > 10 * independently
+        shifts, excesses = np.hsplit(gaps * beyond_chance * together, 2)
         return np.asarray(((np.abs(shifts) > 0.05) | (excesses < -0.25)).any(axis=1))
 
     def _projected(self, loadings: Floats) -> Floats:
