@@ -17,6 +17,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
+| N2867 | [A few samples of low coverage take away nearly all loadings](N2867-a-few-outliers-take-away-all-loadings.md) | a testing model |
 | N3012 | [A frozen gateway keeps lists of pairs from the archive](N3012-a-frozen-gateway-keeps-pairs-from-the-archive.md) | a testing model |
 | N2917 | [After damage was accepted, backups succeed and cannot be restored](N2917-backups-after-accepted-damage-do-not-restore.md) | a testing model |
 | N2960 | [A long first read holds its user's turn while the witnesses are away](N2960-a-long-first-read-holds-its-turn.md) | a testing model |
