@@ -29,8 +29,8 @@ It returns a column, a swapped column or 0/0 for each side and marker. No cohort
 | | keep a sparse file whole until it is matched | Chosen. It costs memory and scratch space for the lines that `--extract` would have dropped |
 | whose names a list goes by | either side's | No. If the list has her names, it keeps only her variants |
 | | the side that is not filled | Chosen. Two sparse files go by their own names, and are refused if those disagree |
-| the order if A is filled | always by position | No. The user's array of frequencies follows a file, and files order their chromosomes in several ways |
-| | B's, or by position if B is filled too | Chosen. An array is refused if either file's order has changed |
+| the order if A is sparse | always by position | No. The user's array of frequencies follows a file, and files order their chromosomes in several ways |
+| | B's, or by position if B is sparse too | Chosen. An array is refused if either file's order has changed |
 | PAR1, PAR2 and XY | X in filters too | No. `--chr X` and the default of `kinship` would differ from plink2's |
 | | X in matching and in groups | Chosen |
 | `./1` under `merged` | keep it missing | It needs a fifth code or a second pass, and a change to the C decoders |
@@ -62,6 +62,7 @@ Without any trait, a panel beside genomes, an append and a projection pass there
   are therefore kept by region, and a filter that cuts the ends from X is recorded.
 - The property then failed for an append with `--autosomes`. The complete file's PAR1 matched the cohort's X, and the sparse one's could not, since nothing says where PAR1 ends. A chromosome that was left out now stays out.
 - With lists of 16 markers, the guard against a false `ref` refused a true one by chance: 2 variants where 7 were expected. It now also needs a shortfall that Chernoff's bound puts under one in a million.
+- We kept A's order if no site was filled, to spare old results. A large joint file has a carrier at every common site, so its genotypes still chose the order (N2822). The word alone now decides.
 - Not counting the ambiguous drops of a merge, as the tester proposed, would have been wrong. A>AT beside AT>A was ambiguous too, and a later fill would have made its carriers 0/0. Two sparse files now keep both.
 
 ## What it costs
@@ -75,7 +76,7 @@ Seconds of processor time to read and match an array of 616,000 markers with ano
 | one genome, first | 16.0, 12.6 | 12.7, 13.2 |
 | one genome, with `--extract` of a tenth | 9.2, 7.6 | 10.5, 10.9 |
 
-Cohorts with the same markers and no `--align` do not come through this code. `verify` cannot confirm a result of 0.3.0 whose first cohort was filled, because the order of its markers has changed.
+Cohorts with the same markers and no `--align` do not come through this code. For a result of 0.3.0 whose first cohort was filled, `verify` repeats the old order (N2824).
 
 ## What is left
 

@@ -6,6 +6,6 @@ Status: fixed. Found by a testing model.
 
 **Cause.** Every writer numbers the samples that it is given.
 
-**Fix.** If `--mind` drops a sample without an ID, the others get their row numbers as IDs. Such a cohort can no longer be joined with samples that have none, which would have hidden the shift again.
+**Fix.** If `--mind` drops a sample without an ID, the others get their row numbers as IDs. N2823 says how such a cohort is joined with others.
 
 **Test.** `tests/genotypes/test_shifted_labels.py`.

@@ -154,3 +154,12 @@ def test_plink2s_own_frequencies_are_read(match):
     calls[:, 2] = 3
     given = HEADING + "1\trs0\tG\tT,A\t0.1,0.25\t8\n2\trs1\tC\tT,G\t0.25,0.5\t8\n3\trs2\tA\tG\tnan\t0\n"
     assert match("read_freq", given, replace(DATA, calls=calls)).lists.frequencies.tolist() == [0.25, 0.75, 0]
+
+
+@pytest.mark.parametrize("columns", [[2, 0, 3, 1], [0, 2], [3, 0]])
+def test_a_frames_column_numbers_are_labels(columns):
+    """N2822."""
+    frame, weights = pd.DataFrame(study(5, 4).calls), pd.Series([0.0, 1, 2, 3])
+    for given in weights, weights[columns]:
+        found = MarkerOptions(weights=given).match(open_inputs(frame[columns]))
+        assert found.lists.weights.tolist() == columns

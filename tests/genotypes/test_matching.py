@@ -8,6 +8,7 @@ import pytest
 import zarr
 
 from kinmul import Refused
+from kinmul.client.verify import preparing
 from kinmul.data.cohorts.merging import merged
 from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.sources import open_source
@@ -16,6 +17,7 @@ from kinmul.data.native import library
 from tests.genotypes.opening import open_inputs
 from tests.genotypes.storing import Stored
 from tests.genotypes.test_joint_files import frame_of, people
+from tests.genotypes.test_roads import repeated
 from tests.genotypes.writers import codes, study, variant_sites, vcf_text, write
 
 ALL = study(40, 900)
@@ -203,3 +205,54 @@ def test_a_merge_that_begins_with_a_frame_keeps_the_files_chromosomes(tmp_path, 
         frame_of(data.take(slice(20)), 1), write(data.take(slice(20, None)), tmp_path / "b.bed"), align=align
     )
     assert open_inputs(Stored(merged(*sides, Reading())), autosomes_if_known=True)[0].markers == 600
+
+
+def test_the_order_names_and_chromosomes_are_the_same_whether_or_not_a_site_is_filled(tmp_path):
+    """N2822."""
+    panel = on(PANEL, "1", "PAR1", "X")
+    joint = on(ALL, "1", "X", "X").take(columns=slice(None, None, -1))
+    joint = replace(joint, markers=[marker._replace(name=".") for marker in joint.markers])
+    for listed in joint, joint.take(columns=slice(1, None)):
+        paths = write(listed, tmp_path / "joint.vcf"), write(panel, tmp_path / "panel.bed")
+        assert open_inputs(*paths, align=True, absent="ref,missing")[0].labels.markers == panel.markers
+
+
+def test_verify_repeats_the_order_of_an_earlier_version(tmp_path):
+    """N2824."""
+    paths = write(variant_sites(ALL.take([0])), tmp_path / "her.vcf"), write(PANEL, tmp_path / "panel.bed")
+    sides = open_inputs(*paths, align=True, absent="ref,missing")
+    assert np.array_equal(codes(repeated(sides, *paths)), ALL.calls[:1])
+    earlier = replace(sides[0], steps=tuple(step for step in sides[0].steps if step.step != "sorted"))
+    filled_last = ALL.calls[:1, np.argsort(ALL.calls[0] == 0, kind="stable")]
+    assert np.array_equal(codes(repeated([earlier, sides[1]], *paths)), filled_last)
+
+
+def test_verify_takes_a_batchs_recorded_word_although_no_site_was_filled(tmp_path):
+    """N2824."""
+    joint = replace(ALL.take(slice(2)), markers=[marker._replace(name=".") for marker in ALL.markers])
+    paths = (
+        write(PANEL, tmp_path / "panel.bed"),
+        write(joint.take(columns=slice(None, None, -1)), tmp_path / "b.vcf"),
+    )
+    options = {
+        "align": True,
+        "absent": "ref",
+        "missing": "pairwise",
+        "extract": [m.name for m in ALL.markers[:800]],
+    }
+    cohort = Stored(open_source(paths[0], absent="missing"))
+    [grown] = open_inputs(cohort.append(open_source(paths[1], **options), **options), missing="pairwise")
+    record = preparing.Record([grown.steps] * 2, grown.markers, tells_pooling=True)
+    prepared = preparing.prepare(
+        record, paths[0], None, paths[1:], Reading(extract=options["extract"]), tmp_path / "x"
+    )
+    assert np.array_equal(codes(preparing.read(prepared, record, autosomal=False)[1][0]), codes(grown))
+
+
+def test_verify_takes_the_word_that_an_earlier_version_did_not_ask_for(tmp_path):
+    """N2824."""
+    path = write(study(40, 900, missing=0.01), tmp_path / "plates.vcf")
+    record = preparing.Record([open_source(path, missing="pairwise").steps] * 2, 900)
+    path.write_text(path.read_text().replace("##FORMAT", "##bcftools_mergeCommand=merge a b\n##FORMAT", 1))
+    prepared = preparing.prepare(record, path, None, [], Reading(absent="missing"), tmp_path / "x")
+    assert preparing.read(prepared, record, autosomal=False)[1][0].markers == 900

@@ -6,6 +6,9 @@ import numpy as np
 import pytest
 
 from kinmul import Refused
+from kinmul.analyses.review import Reviewer
+from kinmul.data.cohorts.merging import merged
+from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.sources import open_source
 from tests.genotypes.opening import open_inputs
 from tests.genotypes.storing import Stored
@@ -102,3 +105,23 @@ def test_a_haploid_array_of_0_and_1_is_refused():
             open_inputs(given, chr_set=-14)
     with pytest.raises(Refused, match="write 2 for each 1"):
         cohort.append(open_source(calls))
+
+
+def test_row_numbers_do_not_pass_for_ids_beside_another_cohort():
+    """N2823."""
+    array, options = with_gaps(3, slice(100)), {"mind": 0.1, "missing": "pairwise"}
+    sides = open_inputs(array, array.copy(), **options)
+    assert merged(*sides, Reading()).labels.samples is None
+    assert not Reviewer([side.labels for side in sides], (39, 39), None, by_rows=True).review([]).shared_ids
+    bare, numbered = Stored(open_source(ALL.calls)), Stored(open_source(array, **options))
+    assert bare.append(open_source(array, **options))._open("pairwise").labels.samples is None
+    for batch, rows in (array, [row for row in range(40) if row != 3]), (ALL.calls, range(40)):
+        ids = numbered.append(open_source(batch, **options))._open("pairwise").labels.samples
+        assert len(set(ids)) == len(ids) and [each[9:] for each in ids[39:]] == list(map(str, rows))
+
+
+def test_mind_takes_two_cohorts_of_which_only_one_has_x(tmp_path):
+    """N2825."""
+    data = on(ALL, "1", "2", "X")
+    paths = write(data, tmp_path / "a.bed"), write(data.take(columns=slice(200)), tmp_path / "b.bed")
+    assert [side.markers for side in open_inputs(*paths, mind=0.1, autosomes_if_known=True)] == [200, 200]

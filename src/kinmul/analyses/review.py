@@ -104,11 +104,17 @@ class Reviewer:
         shape: tuple[int, int],
         minimum: float | None,
         new_from: Sequence[int] = (0, 0),
+        *,
+        by_rows: bool = False,
     ) -> None:
-        """`sides` has one cohort if the pairs lie within it. Pairs before `new_from` were not computed."""
+        """`sides` has one cohort if the pairs lie within it. Pairs before `new_from` were not computed.
+
+        `by_rows` says that a cohort's IDs are only row numbers, so that equal ones mean nothing.
+        """
+        self._by_rows, namesakes = by_rows, () if by_rows else _namesakes(sides)
         self._sides, self._degrees = sides, Counter[str]()
         self._relatives = [np.zeros(count, np.int64) for count in shape[: len(sides)]]
-        self._namesakes = {(a, b) for a, b in _namesakes(sides) if a >= new_from[0] or b >= new_from[1]}
+        self._namesakes = {(a, b) for a, b in namesakes if a >= new_from[0] or b >= new_from[1]}
         # The list tells that two samples are not one person only if it would have had them otherwise.
         self._lists_duplicates = minimum is None or minimum <= DUPLICATE
         self._confirmed: set[tuple[int, int]] = set()
@@ -161,7 +167,7 @@ class Reviewer:
     def _ids_differ(self, row: int, column: int) -> bool:
         one, other = self._sample(0, row), self._sample(len(self._sides) - 1, column)
         named = self._sides[0].samples and self._sides[-1].samples
-        return not named or (one.fid, one.iid) != (other.fid, other.iid)
+        return self._by_rows or not named or (one.fid, one.iid) != (other.fid, other.iid)
 
     def _pairs(self, pairs: Iterable[tuple[int, int]]) -> list[tuple[Sample, Sample]]:
         last = len(self._sides) - 1

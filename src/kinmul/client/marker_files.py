@@ -24,7 +24,15 @@ from kinmul.data.cohorts.absent_steps import ADDED_SITES
 from kinmul.data.cohorts.chromosomes import emptied, whole_names
 from kinmul.data.cohorts.source import Source
 from kinmul.data.formats import frames
-from kinmul.data.labels import UNNAMED, Marker, counts_first, label_text, same_alleles
+from kinmul.data.labels import (
+    COLUMN_NUMBERS,
+    UNNAMED,
+    Marker,
+    counts_first,
+    has_step,
+    label_text,
+    same_alleles,
+)
 from kinmul.data.packing import MISSING
 from kinmul.data.panel import bad_file, check_name
 from kinmul.data.text import read_text, split
@@ -80,8 +88,7 @@ class _Given:
         lines = [_Line(number, [_text(value)]) for number, value in enumerate(values, 1)]
         if not ids or (self._may_be_rows and ids == list(map(str, range(len(ids))))):
             self._by_place = lines
-            return
-        for name, line in zip(ids, lines, strict=True):
+        for name, line in zip(ids, lines, strict=False):
             self._by_id[name].append(line)
 
     def _read(self, path: Path) -> None:
@@ -118,9 +125,9 @@ class _Given:
         """One for each of the source's markers. `sides` are the one or two cohorts that have those."""
         names = [marker.name for marker in source.labels.markers or ()] or [UNNAMED]
         by_place = self._by_place
-        # Row numbers begin with 0, so an index without that which has all the IDs is no sorted table's.
-        has_ids = "0" not in self._by_id and self._by_id.keys() >= set(names)
-        if self._may_be_rows and self._by_id and not has_ids:
+        if self._may_be_rows and self._has_ids(names, source):
+            by_place = None
+        elif self._may_be_rows and by_place is None:
             by_place = [line for lines in self._by_id.values() for line in lines]  # as a filter leaves them
             if any(map(str.isdecimal, names)) or list(self._by_id) != sorted(self._by_id, key=int):
                 raise bad_file(
@@ -165,6 +172,15 @@ class _Given:
                 where = f"{self._unit}s {found[0].number:,} and {found[1].number:,}"
                 raise bad_file(self.name, f"lists the marker {name!r} twice, in {where}; keep one")
         return [self._by_id[name][0] for name in names]
+
+    def _has_ids(self, names: list[str], source: Source) -> bool:
+        """Whether an index of bare numbers has the markers' names, and cannot be a table's row numbers."""
+        if not self._by_id.keys() >= set(names):
+            return False
+        has_column_numbers = has_step(source.steps, COLUMN_NUMBERS) or (
+            "0" in names and not source.labels.names_counted_alleles
+        )
+        return has_column_numbers or "0" not in self._by_id or list(self._by_id) == names
 
     def numbers(
         self, lines: list[_Line], are_valid: Callable[[NDArray[np.float64]], NDArray[np.bool_]]

@@ -23,6 +23,8 @@ HOW_TO_MERGE = (
 )
 MOST_NOTES = 500  # files, and steps, that a grown cohort names. It leaves room for those of later filters
 COUNTS_FIRST = "counted-allele"  # the step that records that a frame names the allele which it counts
+# The steps that record that a filter has named samples by their rows, or markers by their columns.
+ROW_NUMBERS, COLUMN_NUMBERS = "row-numbers", "column-numbers"
 # A pedigree's letters: M, F or U for a sample's sex, in lower case if a parent of it is listed.
 MALES, FEMALES, FOUNDERS = "Mm", "Ff", "MFU"
 _CONTROL = re.compile(r"[\x00-\x1f\x7f-\x9f\u2028\u2029]")
@@ -124,6 +126,10 @@ class Step(NamedTuple):
     samples: int
     markers: int
     counts: dict[str, int]  # of what it left out or corrected
+
+
+def has_step(steps: Iterable[Step], name: str) -> bool:
+    return any(step.step == name for step in steps)
 
 
 def pedigree_of(letters: Iterable[str]) -> str | None:
@@ -271,7 +277,7 @@ def recorded_autosomes(steps: Iterable[Step]) -> int | None:
 
 def is_haploid(steps: Iterable[Step]) -> bool:
     """Whether the files that a source came from declared a haploid species."""
-    return any(step.step == HAPLOID for step in steps)
+    return has_step(steps, HAPLOID)
 
 
 def numbered_past_22(chromosomes: Iterable[str]) -> bool:

@@ -26,7 +26,7 @@ from kinmul.data.cohorts.identity import RowNumbers
 from kinmul.data.cohorts.name_lists import find_samples, listed_in
 from kinmul.data.cohorts.reading import NameList, Names
 from kinmul.data.id_blocks import prefetch
-from kinmul.data.labels import SourceLabels, Step
+from kinmul.data.labels import ROW_NUMBERS, SourceLabels, Step
 from kinmul.errors import Refused
 from kinmul.protocol.models import PoorlyCalled
 
@@ -244,7 +244,9 @@ def poorly_called(
 
 def reviewer_of(pairs: Described) -> Reviewer:
     sides = pairs.ids[: 1 if pairs.outline.within else 2]
-    return Reviewer(sides, pairs.shape, pairs.outline.minimum, kin0.new_from(pairs))
+    steps = (step["step"] for side in pairs.provenance.get("inputs", ()) for step in side["steps"])
+    by_rows = ROW_NUMBERS in steps
+    return Reviewer(sides, pairs.shape, pairs.outline.minimum, kin0.new_from(pairs), by_rows=by_rows)
 
 
 def describe_new(pairs: Described) -> str:

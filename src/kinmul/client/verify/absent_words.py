@@ -1,12 +1,13 @@
 """Finds the words of --absent with which `verify` reads each file.
 
 A stored cohort and each of its batches may have had a word of its own, so the result's provenance supplies
-them. Where it records no word, as for a batch or in versions that guessed, what was filled in shows it.
+them. Where it records no word, as in versions that guessed, what was filled in shows it.
 """
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
+from kinmul.data import history
 from kinmul.data.cohorts import absent
 from kinmul.data.cohorts.absent_steps import (
     ADDED_SITES,
@@ -32,7 +33,13 @@ def choose(recorded: Sequence[Sequence[Step]], reading: Reading, cohorts: int, b
     """Returns the provenance's words, unless the user has given one that contradicts them."""
     given, found = reading.absent_words, _from_steps(recorded, cohorts, batches)
     if any(recorded) and _agree(given, found, recorded[:cohorts]):
-        return found
+        if "missing" not in given:
+            return found
+        # An earlier version may not have asked for the word that the user gives now.
+        on_reading = [word or "missing" for word in found.on_reading]
+        return replace(
+            found, on_reading=list(on_reading), on_aligning=found.on_aligning or ",".join(on_reading)
+        )
     if cohorts == 1 and batches:  # as in the command that appended them
         first, of_batch = absent.words_for(reading, [False, True])
         return Words([first], [of_batch] * batches, None)
@@ -80,8 +87,11 @@ def _from_steps(recorded: Sequence[Sequence[Step]], cohorts: int, batches: int) 
 
 
 def of_batches(steps: Sequence[Step], count: int) -> list[str | None]:
-    """Returns the words of so many batches. Their steps do not keep `missing`, which changes no call."""
-    words = [_word(set(step.counts), is_needed=True) for step in steps if step.step == APPEND]
+    """Returns the words of so many batches. Earlier versions recorded only what was filled in."""
+    words = [
+        declared_word(history.of_batch(steps, number)) or _word(set(step.counts), is_needed=True)
+        for number, step in enumerate((step for step in steps if step.step == APPEND), 2)
+    ]
     return [*words, *["missing"] * count][:count]
 
 

@@ -10,13 +10,14 @@ import shlex
 from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
-from itertools import takewhile
+from itertools import chain, takewhile
 from pathlib import Path
 from typing import Any
 
 from kinmul.client.cohorts.inputs import read_inputs
 from kinmul.client.verify import absent_words
 from kinmul.data import history, species
+from kinmul.data.cohorts.absent_steps import SORTED
 from kinmul.data.cohorts.batches import grown
 from kinmul.data.cohorts.merging import merged
 from kinmul.data.cohorts.name_lists import read_lists
@@ -224,6 +225,7 @@ class _Replay:
         if is_last:
             unrecorded = [name for name in (*_DROPS, "align", "autosomes") if not self._values[name]]
             options |= {name: getattr(self._given, name) for name in unrecorded}
+        options["filled_last"] = bool(lasts[0]) and all(_option(step) != SORTED for step in chain(*lasts))
         return inputs, replace(self._base, **options, absent=absent)
 
     def _are_joint(self, lasts: Sequence[Steps]) -> list[bool]:

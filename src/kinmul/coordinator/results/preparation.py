@@ -86,6 +86,9 @@ WITHOUT_EFFECT = {
     history.CLIENT,
     COUNTS_FIRST,
     "unnamed-contigs",
+    "row-numbers",
+    "column-numbers",
+    "sorted",
     "variant-sites",
     "uncalled-blocks",
 }

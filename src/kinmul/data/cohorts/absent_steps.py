@@ -6,6 +6,7 @@ from kinmul.data.labels import ABSENT, Step
 
 MEAN_ZEROS = ("ref", "merged")  # the words by which a site that is not listed is 0/0
 ADDED_SITES = "absent-sites"  # the step that adds such sites to a cohort
+SORTED = "sorted"  # the step that gives a first cohort of variant sites an order that its calls do not decide
 # The counts of the sites that were added, and of the ./. calls that became 0/0.
 FILLED_SITES, FILLED_CALLS = "absent_sites_taken_for_ref", "absent_calls_taken_for_ref"
 # The counts of the cohort's markers at which a batch got missing calls, and of those that it did not list.

@@ -16,7 +16,7 @@ from kinmul.data.cohorts.reading import BY_CALLS, Reading
 from kinmul.data.cohorts.source import Source, describe
 from kinmul.data.cohorts.sources import Genotypes, read_source
 from kinmul.data.cohorts.view import Numbers, View
-from kinmul.data.labels import APPEND, NO_FAMILY, SourceLabels, Step, pedigree_of
+from kinmul.data.labels import APPEND, NO_FAMILY, ROW_NUMBERS, SourceLabels, Step, has_step, pedigree_of
 from kinmul.data.packing import MISSING, ZEROS, pack
 from kinmul.data.tallies import Weights
 from kinmul.errors import Refused
@@ -32,6 +32,13 @@ def fit(cohort: View, batch: Source, reading: Reading) -> Source:
 
     The cohort's markers cannot change, so the batch gets missing calls at those that cannot be matched.
     """
+    if has_step(cohort.steps, ROW_NUMBERS) and not without_row_numbers(batch).labels.samples:
+        # Its rows need IDs too, and the same ones whenever this append is repeated.
+        start = batch.digest()[:8]
+        ids = [f"{start}:{batch.labels.iid(row)}" for row in range(batch.samples)]
+        batch = replace(batch, labels=replace(batch.labels, samples=ids))
+    else:
+        batch = without_row_numbers(batch)
     try:
         return pair(cohort, _filtered_alone(batch, reading), replace(reading, align=False))[1]
     except Refused:
@@ -59,6 +66,13 @@ def fit(cohort: View, batch: Source, reading: Reading) -> Source:
     )
     unlisted = matched.steps[-1].counts.get("dropped_unshared", 0)
     return whole.after(APPEND, cohort.origin, {WITHOUT_CALLS: lacking, UNKNOWN_SITES: unlisted})
+
+
+def without_row_numbers(source: Source) -> Source:
+    """Takes back the IDs that --mind has made up. They mean nothing beside another cohort's rows."""
+    if not has_step(source.steps, ROW_NUMBERS):
+        return source
+    return replace(source, labels=replace(source.labels, samples=None))
 
 
 def _filtered_alone(batch: Source, reading: Reading) -> Source:

@@ -17,7 +17,7 @@ from kinmul.data.cohorts.chromosomes import AUTOSOME, Kinds, X, Y, kinds_of
 from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.source import Source
 from kinmul.data.history import NONFOUNDERS, POOLED
-from kinmul.data.labels import FEMALES, FOUNDERS, MALES, Marker, Step
+from kinmul.data.labels import COLUMN_NUMBERS, FEMALES, FOUNDERS, MALES, ROW_NUMBERS, Marker, Step
 from kinmul.data.packing import MISSING
 from kinmul.data.tallies import MISSED, SKIPPED
 from kinmul.errors import Refused
@@ -29,6 +29,10 @@ _ROUNDING = 1e-9  # by which a P may fall short of a threshold that it equals
 
 def filter_by_calls(sources: Sequence[Source], reading: Reading, kinds: Kinds | None = None) -> list[Source]:
     """Applies the four options in plink2's order. `kinds` by default follow the chromosomes' names."""
+    if (
+        reading.mind is not None and len({source.markers for source in sources}) > 1
+    ):  # they are not paired yet
+        return [filter_by_calls([source], reading)[0] for source in sources]
     if kinds is None and (reading.mind is not None or reading.hwe is not None):
         kinds = np.max([kinds_of(source) for source in sources], axis=0)  # one may name no chromosomes
     if reading.mind is not None:
@@ -44,6 +48,7 @@ def filter_by_calls(sources: Sequence[Source], reading: Reading, kinds: Kinds | 
     if not (kept.all() or any(source.labels.markers for source in sources)):  # or the columns would shift
         numbers = [Marker(str(column), "", 0, "", "") for column in range(len(kept))]
         sources = [replace(source, labels=replace(source.labels, markers=numbers)) for source in sources]
+        steps.append(Step(COLUMN_NUMBERS, None, 0, int(kept.sum()), {}))
     noted = (source.noting(step._replace(samples=source.samples) for step in steps) for source in sources)
     return [_at(source, columns) for source in noted]
 
@@ -110,6 +115,7 @@ def _drop_poorly_called(source: Source, most_missing: float, on_y: Flags) -> Sou
     source = source.noting([Step("mind", float(most_missing), len(rows), source.markers, counts)])
     if counts and not source.labels.samples:  # or the rows by which results name them would shift
         source = replace(source, labels=replace(source.labels, samples=list(map(str, range(source.samples)))))
+        source = source.noting([Step(ROW_NUMBERS, None, len(rows), source.markers, {})])
     return source.take_samples(rows) if counts else source
 
 

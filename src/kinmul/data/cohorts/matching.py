@@ -13,7 +13,13 @@ from typing import NamedTuple
 import numpy as np
 
 from kinmul.data.cohorts import absent, filling
-from kinmul.data.cohorts.absent_steps import ADDED_SITES, FILLED_SITES, NEVER_ALIGNED, UNSHARED_CHROMOSOMES
+from kinmul.data.cohorts.absent_steps import (
+    ADDED_SITES,
+    FILLED_SITES,
+    NEVER_ALIGNED,
+    SORTED,
+    UNSHARED_CHROMOSOMES,
+)
 from kinmul.data.cohorts.alignment import Alignment, align_markers, either_is_few, refuse_alignment
 from kinmul.data.cohorts.files import natural
 from kinmul.data.cohorts.lines import Lines, Place, lines_of
@@ -60,7 +66,7 @@ class _Complete:
 def match_markers(a: Source, b: Source, reading: Reading, *, a_is_fixed: bool = False) -> Matching:
     """Returns the markers that two labelled cohorts can be compared at, or refuses.
 
-    They are in A's order, unless A is filled. `a_is_fixed` says that A can gain no markers.
+    They are in A's order, unless A has only variant sites. `a_is_fixed` says that A can gain no markers.
     """
     sides = lines_of(a, b, reading, a_is_fixed=a_is_fixed)
     left, right = (
@@ -72,13 +78,13 @@ def match_markers(a: Source, b: Source, reading: Reading, *, a_is_fixed: bool = 
     is_shared = (of_a != ZEROS) & (of_b != ZEROS)
     if is_shared.any():
         _require_words(*sides, found, int(is_shared.sum()))
-        for own, theirs in (left, of_b), (right, of_a):
+        for own, of_other in (left, of_b), (right, of_a):
             if own.side.is_sparse:
                 filling.refuse_filling(
                     own.side,
                     own.other,
                     reading,
-                    shared=theirs[is_shared].tolist(),
+                    shared=of_other[is_shared].tolist(),
                     absent=own.absent,
                     spelt_otherwise=own.spelt_otherwise,
                     swapped=sum(found.swapped),
@@ -88,11 +94,18 @@ def match_markers(a: Source, b: Source, reading: Reading, *, a_is_fixed: bool = 
     reports = _report(left, found, 0), _report(right, found, 1)
     refuse_alignment(a, b, reports[0], (len(left.markers), len(right.markers)), reading)
 
-    markers, order = _labelled(left, right, of_a, of_b)
+    of_first = _steps(left, of_a, reports[0])
+    if left.side.is_sparse and b.labels.names_counted_alleles and not (a_is_fixed or reading.filled_last):
+        markers, order = _sorted(*sides, of_a, of_b)
+        of_first.insert(-1, Step(SORTED, None, a.samples, len(markers), {}))
+    else:
+        ours, theirs = a.labels.markers or [], b.labels.markers or []
+        pairs = zip(of_a.tolist(), of_b.tolist(), strict=True)
+        markers, order = [theirs[j] if i == ZEROS else ours[i] for i, j in pairs], np.arange(len(of_a))
     swapped = np.array(found.swapped)[order].tolist()
     return Matching(
         markers,
-        Calls(of_a[order].tolist(), [], _steps(left, of_a, reports[0])),
+        Calls(of_a[order].tolist(), [], of_first),
         Calls(of_b[order].tolist(), swapped, _steps(right, of_b, reports[1])),
     )
 
@@ -217,17 +230,12 @@ def _steps(own: _Complete, columns: Numbers, report: dict[str, int]) -> list[Ste
     return [*own.side.steps, added, aligned] if filled else [*own.side.steps, aligned]
 
 
-def _labelled(
-    left: _Complete, right: _Complete, of_a: Numbers, of_b: Numbers
-) -> tuple[list[Marker], Numbers]:
+def _sorted(a: Lines, b: Lines, of_a: Numbers, of_b: Numbers) -> tuple[list[Marker], Numbers]:
     """Returns the labels of the matched markers in their final order, and where each was in `of_a`.
 
-    If A is filled, its own names and order would differ between the sites with and without a variant.
+    A is sparse, so its own names and order would differ between the sites with and without a variant.
     """
-    a, b = left.side, right.side
     ours, theirs = a.source.labels.markers or [], b.source.labels.markers or []
-    if (of_a != ZEROS).all():
-        return [ours[at] for at in of_a.tolist()], np.arange(len(of_a))
     spelt = {a.region(each): each for each in dict.fromkeys(marker.chromosome for marker in ours)}
     one_is_split = bool(a.regions & PSEUDO_AUTOSOMAL) != bool(b.regions & PSEUDO_AUTOSOMAL)
     on = a.key if b.is_sparse and one_is_split else a.region

@@ -13,7 +13,7 @@ from kinmul.data.cohorts.absent_steps import (
     declared_word,
 )
 from kinmul.data.cohorts.batch_notes import WHY_DROPPED
-from kinmul.data.cohorts.batches import joined
+from kinmul.data.cohorts.batches import joined, without_row_numbers
 from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.source import Source
 from kinmul.data.labels import (
@@ -32,6 +32,7 @@ _WHY_DROPPED = WHY_DROPPED | {"dropped_unshared": "that the other cohort lacks"}
 
 def merged(a: Source, b: Source, reading: Reading) -> Source:
     """Returns A's samples and then B's, with A's marker labels and the record of both."""
+    a, b = without_row_numbers(a), without_row_numbers(b)
     _refuse_unlike(a, b)
     whole = joined([a, b])
     if a.labels.markers and b.labels.markers:
@@ -87,9 +88,7 @@ def _refuse_unlike(a: Source, b: Source) -> None:
     if bool(a.labels.samples) != bool(b.labels.samples):
         named, bare = (a, b) if a.labels.samples else (b, a)
         raise Refused(
-            "bad-input",
-            f"{named.name} has sample IDs and {bare.name} has none; give both IDs, or neither. If --mind "
-            "drops a sample without an ID, the others get their row numbers as IDs",
+            "bad-input", f"{named.name} has sample IDs and {bare.name} has none; give both IDs, or neither"
         )
     one, other = species.recorded(a.steps), species.recorded(b.steps)
     if (one and other and one != other) or is_haploid(a.steps) != is_haploid(b.steps):

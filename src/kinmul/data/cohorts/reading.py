@@ -123,6 +123,8 @@ class Reading:
     filtered_later: bool = False
     # The cohort is one of two, and the other may have a chromosome that --chr or --not-chr lists.
     one_of_two: bool = False
+    # A first cohort's filled sites come after its own, as before 0.3.1. `verify` sets it for such a result.
+    filled_last: bool = False
     # The one cohort will be matched with loadings. `project` sets it.
     onto_loadings: bool = False
     # The genotypes will only be counted, so .bed files need not be turned into rows. Quality control sets it.
