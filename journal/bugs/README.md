@@ -17,6 +17,10 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
+| N2825 | [`--mind` ends in a traceback for two cohorts of which one has X](N2825-mind-crashes-on-cohorts-of-two-widths.md) | a testing model |
+| N2824 | [`verify` refuses right results after markers were matched anew](N2824-verify-refuses-right-results-of-variant-sites.md) | a testing model |
+| N2823 | [The row numbers that `--mind` makes up pass for real IDs](N2823-made-up-row-numbers-pass-for-ids.md) | a testing model |
+| N2822 | [Values still meet the wrong markers after N2808 and N2809](N2822-values-still-meet-the-wrong-markers.md) | a testing model |
 | N2867 | [A few samples of low coverage take away nearly all loadings](N2867-a-few-outliers-take-away-all-loadings.md) | a testing model |
 | N3012 | [A frozen gateway keeps lists of pairs from the archive](N3012-a-frozen-gateway-keeps-pairs-from-the-archive.md) | a testing model |
 | N2917 | [After damage was accepted, backups succeed and cannot be restored](N2917-backups-after-accepted-damage-do-not-restore.md) | a testing model |
