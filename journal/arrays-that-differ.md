@@ -51,5 +51,8 @@ The job estimates y from each sample's overlaps with 32 others, which serves the
 | judge a component by its most extreme sample | that is often a failed sample, and a real component would be refused |
 | **refuse a component that is over twice the call rates' edge, and under 1.25 times the overlaps'** | chosen |
 
+That rule first refused a sound PCA with 70% of the calls missing at random. The edge (1 + √y)² holds if all pairs share the *same* few markers. If each pair shares its own, the edge is lower: the noise reached 9, where the formula gave 15.
+So the job now fails only if the carriers also share under half of the markers that their call rates predict.
+
 The factor of two is a choice, and not a bound. Below it, noise can still look strong by the manual's 1.25. If every pair is sure to share 62.5% of the markers, the rule cannot apply, and no step is taken.
 `--approx` is not tested, since it already fails when samples lack the same markers.

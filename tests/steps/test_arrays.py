@@ -80,6 +80,13 @@ def test_arrays_that_share_a_tenth_of_their_markers_and_a_failed_sample_are_not_
     assert max(np.corrcoef(each, np.arange(300) < 150)[0, 1] ** 2 for each in scores.T) > 0.8
 
 
+def test_calls_that_are_mostly_missing_at_random_are_not_refused():
+    calls = two_populations([300, 300], 800, 0.022)
+    calls[np.random.default_rng(1).random(calls.shape) < 0.7] = 3
+    scores = run(planned(2, np.ones(600, bool)), calls).by_sample[:, 1]
+    assert np.corrcoef(scores, np.arange(600) < 300)[0, 1] ** 2 > 0.5
+
+
 def test_no_result_of_the_earlier_rules_is_reused_and_no_earlier_worker_gets_the_new_ones():
     earlier = Pca(version=pca.SHARING_MARKERS)
     assert (earlier.protocol, earlier.as_planned(has_missing=True).protocol) == (20, 21)

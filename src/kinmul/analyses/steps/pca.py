@@ -636,10 +636,15 @@ def _require_large_overlaps(
     if not suspects or least_shared * FAR_ABOVE_NOISE >= ABOVE_NOISE:
         return
     chance = yield from shared_markers.chance_of_overlaps(trains, width)
+    # What two samples would share if calls were missing at random. Failed ones are trimmed as in `chance`.
+    own = rates[trains]
+    others = dense.total(1 / np.maximum(own, np.sort(own)[len(own) // 8])) / genotypes.markers
     for number in suspects:
         value, squares = found.pairs.values[number], np.square(found.vectors[number], dtype=float)
         shared = len(squares) / float(dense.total(squares * chance))  # as a harmonic mean
-        if value <= ABOVE_NOISE * standardised.largest_by_chance(len(squares), shared):
+        at_random = len(squares) / float(dense.total(squares / own) * others)
+        edge = standardised.largest_by_chance(len(squares), shared)  # which is too high for random gaps
+        if FAR_ABOVE_NOISE * shared < at_random and value <= ABOVE_NOISE * edge:
             fewer = f"ask for --pcs {number}, " * bool(number)
             raise NoAnswer(
                 f"many training samples share so few called markers that component {number + 1} may be "
