@@ -17,6 +17,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
+| N2868 | [A sound PCA with 70% of its calls missing at random is refused](N2868-a-sound-pca-of-sparse-calls-is-refused.md) | a testing model |
 | N2825 | [`--mind` ends in a traceback for two cohorts of which one has X](N2825-mind-crashes-on-cohorts-of-two-widths.md) | a testing model |
 | N2824 | [`verify` refuses right results after markers were matched anew](N2824-verify-refuses-right-results-of-variant-sites.md) | a testing model |
 | N2823 | [The row numbers that `--mind` makes up pass for real IDs](N2823-made-up-row-numbers-pass-for-ids.md) | a testing model |
