@@ -9,7 +9,9 @@ from tests.roads import truth
 
 _WORDS = re.compile(
     r"Batch (?P<batch>\d+):|batches (?P<batches>[\d,-]+) \(counts|(?P<whole>The whole cohort:)"
-    r"|(?P<pooled>two cohorts together)|\(--(?P<option>[a-z]+)(?: (?P<value>[^;)]+))?(?P<counts>[^)]*)\)"
+    r"|(?P<pooled>two cohorts together)"
+    r"|(?:\(--(?P<option>[a-z]+)(?: (?P<value>[^;)]+))?|(?P<autosomes>Only autosomal markers were kept) \()"
+    r"(?P<counts>[^)]*)\)"
 )
 _OF_MARKERS = "geno", "hwe", "maf"
 
@@ -31,7 +33,7 @@ def _follow(story, batches, lists):
     parts, numbers, is_pooled = dict(enumerate(batches, 1)), [1], False
     told = {1}
     for found in _WORDS.finditer(story):
-        option, value = found["option"], found["value"]
+        option, value = "autosomes" if found["autosomes"] else found["option"], found["value"]
         is_pooled = bool(found["pooled"]) or (is_pooled and option in _OF_MARKERS)
         if found["batch"] or found["batches"]:
             told.update(numbers := _numbers(found["batch"] or found["batches"]))
