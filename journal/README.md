@@ -66,6 +66,7 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [Checking the sampled screen](checking-the-sampled-screen.md)
 - [Frequencies, weights and groups](frequencies-weights-and-groups.md)
 - [The idle cores of a sampled job](the-idle-cores-of-a-sampled-job.md)
+- [Semi-definite matrices](semi-definite-matrices.md)
 
 ## PCA and PC-Relate
 
@@ -83,6 +84,8 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [Markers without a loading](markers-without-a-loading.md)
 - [What `verify` takes on trust](what-verify-takes-on-trust.md)
 - [Markers that an ancestry lacks](markers-that-an-ancestry-lacks.md)
+- [Arrays that differ: VanRaden's divisor, loadings, and small overlaps](arrays-that-differ.md)
+- [What PC-Relate may claim](what-pc-relate-may-claim.md)
 
 ## Reading genotype files
 
@@ -90,6 +93,7 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [Damaged genotype files](damaged-genotype-files.md)
 - [Files that list only variant sites](absent-sites.md)
 - [Absent sites are declared, never inferred](absent-sites-are-declared.md)
+- [Markers are matched once](markers-are-matched-once.md)
 - [What −1 means in an array](minus-one.md)
 - [Haploid species](haploid-species.md)
 - [One identity for a sample](one-identity-for-a-sample.md)
@@ -116,6 +120,8 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [The way of an entry](the-way-of-an-entry.md)
 - [Writing lists and matrices in bounded memory](writing-in-bounded-memory.md)
 - [The dense table on a pool: the read and the upload](the-dense-table-on-a-pool.md)
+- [One download, and counting reads at the gateway](one-download.md)
+- [A file that changes through a map](a-file-that-changes-through-a-map.md)
 
 ## Stored cohorts and sharing
 
@@ -183,6 +189,8 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [One queue for a machine's link](one-queue-for-a-link.md)
 - [A whole machine is lost](a-whole-machine-is-lost.md)
 - [Workers come and go](workers-come-and-go.md)
+- [Sending marker lists](sending-marker-lists.md)
+- [What running jobs keep on a worker](what-running-jobs-keep.md)
 
 ## The ledger
 
@@ -218,6 +226,7 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [A job is accepted on the coordinators' word, and the store's mark follows](witnesses.md)
 - [Workers witness what the store cannot, where one machine holds the ledger and the coordinators](workers-as-witnesses.md)
 - [An old ledger is noticed even if one witness has gone back with it](one-old-witness.md)
+- [False alarms about a disk](false-alarms.md)
 - [What `accept-loss` does about the lost time](accepting-a-loss.md)
 - [Garbage goes only where there is a grave](collecting-garbage.md)
 - [A deleted key is never used again, and late writes go in a bounded time](late-deletes.md)
