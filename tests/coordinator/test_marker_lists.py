@@ -5,6 +5,7 @@ from unittest.mock import Mock
 
 import msgspec
 
+from kinmul.net.calls import LARGEST_MESSAGE
 from kinmul.pool import list_traffic, sessions
 from kinmul.protocol.tasks import PROTOCOL, Assignment, JobAssignment, Report
 from tests.coordinator.test_large_pool import member, settle
@@ -66,6 +67,10 @@ async def test_each_worker_gets_each_jobs_lists_once_and_stays_live_and_other_jo
     await wait(1)
     assert sorted(link.received) == sorted((name, job) for name in pool.sessions for job in tenants)
     pool.set_members([])
+
+
+def test_the_lists_in_one_call_leave_half_of_a_message_free():
+    assert list_traffic.MOST_BYTES <= LARGEST_MESSAGE // 2
 
 
 def test_a_worker_that_never_answers_holds_up_the_others_only_until_it_is_overdue():

@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from kinmul.analyses.interface import OLDEST_PROTOCOL
+from kinmul.analyses.pc_relate import PcRelateMatrix
 from kinmul.analyses.steps.ancestry import Ancestry
 from kinmul.analyses.table import TableReducer
 from kinmul.coordinator import admission
@@ -33,6 +34,12 @@ EARLIER = 20
 
 def test_no_plan_suits_a_node_that_this_version_does_not_work_with():
     assert OLDEST_PROTOCOL == PROTOCOL - 1 == EARLIER
+
+
+@pytest.mark.parametrize("has_missing", [False, True])
+def test_only_a_newly_planned_matrix_of_pc_relate_needs_the_later_protocol(has_missing):
+    stored = PcRelateMatrix(components=2, minimum=0.1)
+    assert (stored.protocol, stored.as_planned(has_missing=has_missing).protocol) == (EARLIER, EARLIER + 1)
 
 
 @pytest.mark.parametrize("analysis", [Pca(), Ancestry()])
