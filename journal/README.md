@@ -283,6 +283,7 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [A first reading of the manual](a-first-reading-of-the-manual.md)
 - [Rare failures before 0.3.0, and a second reading of changed tests](rare-failures-before-0-3.md)
 - [What was deleted for 0.3.0, and what had to stay](what-was-deleted.md)
+- [A second reading of the changed tests, from 0.3.0 to 0.3.1](a-second-reading-for-0-3-1.md)
 
 ## Designs that were replaced
 

@@ -5,8 +5,6 @@ The store is down throughout, so nothing but computing a segment again can end t
 
 import contextlib
 import itertools
-import math
-import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
@@ -15,7 +13,6 @@ import numpy as np
 import pytest
 from playwright.sync_api import expect
 
-from kinmul.coordinator.results.late_reads import SHORTEST_REPAIR_S
 from kinmul.data.chunks import digest
 from kinmul.ledger.connect import short_connection
 from kinmul.supervision import ports
@@ -195,12 +192,11 @@ def test_when_every_link_is_slow_a_segment_is_computed_again_ever_more_rarely(cl
         size, epochs = len(httpx.get(url, trust_env=False).content), set()
         query = "SELECT epoch FROM unarchived_segments WHERE job_id = %s AND tile = 0"
         with slow(cluster, list(cluster.states()), size / 6), ThreadPoolExecutor(1) as thread:
-            reading, began = thread.submit(httpx.get, url, trust_env=False, timeout=100), time.monotonic()
+            reading = thread.submit(httpx.get, url, trust_env=False, timeout=100)
             wait_until(lambda: epochs.update(sql(cluster, query, job.id)[0]) or reading.done(), "the read")
-            read_s = time.monotonic() - began
         assert len(reading.result().content) == size
-        # The first repair begins at once, the second 4 s later at the soonest, and the third 8 s after that.
-        assert len(epochs - {1}) <= 1 + math.log2(1 + read_s / (2 * SHORTEST_REPAIR_S))
+        # Repairs begin at once, after 4 s and after 12 s at the soonest. The link needs 6 s.
+        assert len(epochs - {1}) <= 2
 
 
 def test_a_slow_reader_has_nothing_computed_again(cluster, cohorts):

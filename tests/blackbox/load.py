@@ -355,10 +355,7 @@ class Researcher(Caller):
     def compute(self, a=None):
         a, known, pick = a or self.random.choice(self.cohorts), self.world.cohorts, self.random
         samples, markers = known[a]["shape"]
-        # Two arrays that were filtered apart have other markers, even if they have equally many.
-        filtered = {id for id in (a, *self.cohorts) if known[id]["shape"][1] != known[id]["recipe"][2]}
-        alike = (id for id in self.cohorts if id == a or not filtered >= {a, id})
-        b = pick.choice([None, *(id for id in alike if known[id]["shape"][1] == markers)])
+        b = pick.choice([None, *(id for id in self.cohorts if known[id]["shape"][1] == markers)])
         entries = samples * known[b or a]["shape"][0]
         options = pick.choice([{}, {}, {}, {"reducer": "above"}, {"reducer": "kinship"}, {"reducer": "grm"}])
         if options == {"reducer": "above"}:
@@ -374,6 +371,8 @@ class Researcher(Caller):
             options = {}
         if options.get("reducer") in ("above", "kinship") and options["minimum"] and self.chance(0.3):
             options["screen"] = "sampled"
+        if b and truth.filtered_apart(known[a]["recipe"], known[b]["recipe"]):
+            options["invalid"] = "bad-input"
         job = self.submit(a, b, **options, **self.code(), reuse=self.chance(0.6))
         if job and self.chance(0.08):
             self.cancel(job)

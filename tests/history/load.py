@@ -15,7 +15,7 @@ import kinmul
 from tests.history import growing, lending, real_size, trespass
 from tests.history.record import ENDED, Call
 from tests.history.recorder import Recorder
-from tests.history.truth import MANY_MARKERS, Matrix, Recipe, genotypes
+from tests.history.truth import MANY_MARKERS, Matrix, Recipe, filtered_apart, genotypes
 from tests.history.user import User
 
 CODES = ((1, 2), (2, 1), (1, 3), (2, 2), (2, 3))
@@ -176,10 +176,11 @@ class Researcher:
             return None
         usable = usable[-8:] if self.random.random() < 0.7 else usable
         a = self.random.choice(usable)
-        # Two arrays that were filtered apart have other markers, even if they have equally many.
-        alike = [one for one in usable if one.recipe == a.recipe or not (one.recipe.maf and a.recipe.maf)]
-        b = self.random.choice([one for one in alike if one.markers == a.markers])
+        b = self.random.choice([one for one in usable if one.markers == a.markers])
         sent = {"a": a.id, "b": None if a == b else b.id, "key": secrets.token_hex(8), **self.choices(a, b)}
+        if filtered_apart(a.recipe, b.recipe):
+            self.user.submit(sent, op="mismatch")
+            return None
         with ThreadPoolExecutor(1) as beside:
             if self.random.random() < 0.15:
                 beside.submit(self.twin.submit, sent)  # the same key from two clients at once

@@ -63,6 +63,7 @@ def one_job_a_key(history: History) -> Iterator[str]:
 def tables_are_exact(history: History) -> Iterator[str]:
     """2. Whatever was read equals what numpy makes of the cohorts that were sent."""
     yield from matrices_are_within_their_bounds(history)
+    yield from (f"other markers were paired: {call}" for call in history.of("mismatch") if call.ok)
     reads = [call for call in history.of("read") if call.ok and not is_of_a_matrix(history, call)]
     questions = [question_of(history, call) for call in reads]
     right = truth.answers(questions)
@@ -216,7 +217,7 @@ def confirmed_data_stays(history: History) -> Iterator[str]:
     """6. Faults cost only time: tables, cohorts, progress and deletions stay, and all answers once healed."""
     audited = history.audited
     for call in history.calls:
-        expected = call.outcome == "bad-input" and call.op in ("misuse-key", "lend")
+        expected = call.outcome == "bad-input" and call.op in ("misuse-key", "mismatch", "lend")
         expected |= call.outcome == "no-room" and history.store_was_full(call.start, call.end)
         if call.outcome in ("crash", "unauthorized", "no-room", "bad-input") and not expected:
             yield f"no fault excuses {call}"

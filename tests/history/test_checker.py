@@ -139,6 +139,7 @@ DOCTORED: dict[Callable, dict[str, Callable[[Forgery], Any]]] = {
         "more than its bound": lambda it: it.read_a_matrix({"error": 7e-8}),
         "'declared': 2e-07": lambda it: it.read_a_matrix({"declared": 2e-7}),
         "a matrix changed": lambda it: it.read_a_matrix({}, {"bits": "1"}),
+        "other markers": lambda it: it.add("mismatch", it.submission.sent),
         "other inputs": lambda it: it.ask("provenance", got=["0", "0"]),
     },
     promises.lost_workers_are_outlived: {

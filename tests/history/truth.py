@@ -11,7 +11,15 @@ from typing import Any, NamedTuple
 import numpy as np
 from threadpoolctl import threadpool_limits
 
-from tests.blackbox.truth import PAIR_FIELDS, digest, filtered, pairs_of, product, relationships_of
+from tests.blackbox.truth import (
+    PAIR_FIELDS,
+    digest,
+    filtered,
+    kept_columns,
+    pairs_of,
+    product,
+    relationships_of,
+)
 
 MISSING = -1
 MOST_AT_ONCE = 8  # products; one of the wide load's takes gigabytes
@@ -44,6 +52,14 @@ def genotypes(recipe: Recipe) -> np.ndarray:
     if recipe.missing:
         calls[random.integers(0, 20, shape, dtype=np.int8) == 0] = MISSING
     return calls
+
+
+def filtered_apart(a: Recipe, b: Recipe) -> bool:
+    """Whether filters have left other columns of each."""
+    if not (a.maf and b.maf):
+        return False
+    first, second = (kept_columns(genotypes(each._replace(maf=None)), "maf", each.maf) for each in (a, b))
+    return not np.array_equal(first, second)
 
 
 def _population(random: np.random.Generator, shape: tuple[int, int], rare: bool) -> np.ndarray:

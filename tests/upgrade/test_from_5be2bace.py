@@ -72,17 +72,27 @@ def upgraded(request, tmp_path_factory):
         yield ada, facts, folder / "files"
 
 
+def assert_only_degrees_became_unknown(*paths):
+    then, now = ([line.split("\t") for line in path.read_text().splitlines()] for path in paths)
+    at = then[0].index("DEGREE")
+    assert now[0] == then[0]
+    for old, new in zip(then, now, strict=True):
+        assert new in (old, [*old[:at], "unknown", *old[at + 1 :]])
+
+
 @pytest.mark.parametrize("name", RESULTS)
 def test_a_result_is_as_before_and_has_a_true_paragraph_and_passes_verify(
     upgraded, name, tmp_path, monkeypatch
 ):
     (ada, facts, folder), (files, options, phrases) = upgraded, RESULTS[name]
     result = ada.job(facts["jobs"][name]).result(120)
-    with monkeypatch.context() as as_then:  # that version gave a degree even where KING contradicts PC-Relate
-        as_then.setattr("kinmul.analyses.kinship.doubted", lambda pairs: np.zeros(len(pairs), bool))
-        assert fingerprint(result, tmp_path / name) == facts["saved"][name]
+    saved = fingerprint(result, tmp_path / name)
     if name == "adjusted.kin0":
-        result.save(tmp_path / name)
+        with monkeypatch.context() as as_then:  # that version gave a degree even where KING contradicts it
+            as_then.setattr("kinmul.analyses.kinship.doubted", lambda pairs: np.zeros(len(pairs), bool))
+            saved = fingerprint(result, tmp_path / "then.kin0")
+        assert_only_degrees_became_unknown(tmp_path / "then.kin0", tmp_path / name)
+    assert saved == facts["saved"][name]
     versions, rest = result.provenance["versions"], result.provenance["methods"]
     assert versions == {"computed": "0.2.0", "served": this_build(), "clients": "not recorded"}
     assert kinmul.__version__ not in rest and OF_ANOTHER_PROGRAM not in rest
