@@ -105,3 +105,10 @@ async def test_a_key_that_the_ledger_has_lost_does_not_undo_a_change_without_a_k
     with pytest.raises(Refused, match=OVERTAKEN):
         await ledger.sharing.share("ann", cohort.id, "bob", f"turn-{started - 10**6}-0")
     assert await ledger.sharing.share("ann", cohort.id, "bob", await ledger.users.issue_key())
+
+
+async def test_a_new_key_holds_although_an_earlier_servers_clock_was_ahead(desk: Desk, ledger: Ledger):
+    cohort = await desk.cohort()
+    await ledger.sharing.unshare("ann", cohort.id, None, None)
+    desk.server.sql("UPDATE turns SET turn = turn + 86400e6 WHERE slot >= 0")
+    assert await ledger.sharing.share("ann", cohort.id, "bob", await ledger.users.issue_key())

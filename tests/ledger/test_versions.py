@@ -284,3 +284,20 @@ async def test_a_merge_is_no_earlier_version_of_what_is_filtered_from_its_grown_
     first, second = await versions(desk, 2)
     old, new = await derived(first, samples), await derived(second, 16)
     assert await ledger.cohorts.filtered_earlier("ann", new.id) == [(old, True)] * is_offered
+
+
+@pytest.mark.parametrize("lost", [0, 1])
+async def test_the_chunks_of_a_version_whose_row_was_lost_stay_until_its_heir_goes(desk, ledger, lost):
+    """N2918."""
+    made = await versions(desk, 3)
+    desk.server.sql(f"DELETE FROM cohorts WHERE id = '{made[lost].id}'")
+    with connect.short_connection(desk.server.config) as connection:
+        reconciling.keep_shared_chunks(connection)
+        assert reconciling.unknown(connection, [f"cohorts/{made[lost].id}"]) == []
+    await ledger.garbage.collect()
+    assert await collected(desk) == set() and await meaning(ledger, "york") == made[2]
+    for version in made[2], made[1 - lost]:
+        await ledger.cohorts.delete("ann", version.id)
+    for _ in range(2):
+        await ledger.garbage.collect()
+    assert await collected(desk) == {each.id for each in made}

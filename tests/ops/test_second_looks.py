@@ -88,6 +88,20 @@ def test_an_accepted_blocks_keys_lead_to_no_new_row_and_it_is_guarded_again(serv
     assert damage.examine(server)
 
 
+def test_a_row_whose_long_value_was_lost_goes_and_the_others_can_be_dumped(server):
+    """N2919."""
+    text = "SELECT string_agg(md5(n::text), '') FROM generate_series(1, 2000) n"
+    ask(server, "CREATE TABLE long (n int PRIMARY KEY, value text)")
+    ask(server, *(f"INSERT INTO long SELECT {number}, ({text})" for number in (1, 2)))
+    [file] = ask(server, "SELECT pg_relation_filepath(reltoastrelid) FROM pg_class WHERE relname = 'long'")
+    write(server.data / file, bytes(8192), 8192)
+    damage.examine_stopped(server)
+    damage.accept(server)
+    with connected(server) as connection:
+        rewriting.reindex_after_loss(server.config)
+        assert connection.execute("SELECT n, length(value) FROM long").fetchall() == [(2, 64_000)]
+
+
 def test_an_accepted_loss_hides_no_later_one(server):
     heap = server.data / files_of(server)[0]
     write(heap, bytes(8192))

@@ -115,6 +115,13 @@ def test_the_node_that_fills_first_decides_the_room() -> None:
     assert rules.room(reports | {A: replace(reports[A], groups=groups)}) == (1000, 800, 32 * 100)
 
 
+def test_a_node_that_was_given_up_still_counts_for_what_could_fit() -> None:
+    """N2920."""
+    groups = tuple(replace(group, up=(0, 1, 2)) for group in all_groups("active+clean"))
+    reports = {node: replace(running(groups), disk_bytes=900) for node in (A, B, C)}
+    assert [rules.room_of_all(nodes, reports) for nodes in (3, 4)] == [900, 1200]
+
+
 def test_room_is_ample_only_if_the_nodes_that_are_away_have_it_too_and_all_groups_are_counted() -> None:
     def is_ample(states: str, when_whole: int) -> bool:
         reports = {A: running(all_groups(states, (0, 1))), B: running()}

@@ -54,6 +54,8 @@ async def _accept(config: Config, keep_access: bool, ledger: Marks, store: Store
             schema.require_current(connection)
             if loss.of_store:
                 scrubbing.suspect_all(config)
+            if may_be_damaged:
+                reconciling.keep_shared_chunks(connection)
             if loss.of_ledger:
                 await _follow_the_store(config, connection, loss.at.ledger, done)
             if may_be_damaged:  # now that a lost cohort's chunks have been found to be unknown

@@ -24,9 +24,11 @@ _TURN = re.compile(r"turn-([0-9]{1,18})-")
 # Later than every key so far, also those that the ledger has lost by starting on an old disk.
 _NEXT_TURN = """greatest((SELECT max(turn) + 1 FROM turns WHERE slot = -1),
     (extract(epoch FROM pg_postmaster_start_time()) * 1e6)::bigint)"""
-# By the clock, so that a key which is lost in that way is earlier than the ledger's next start.
+# By the clock, so that a key which is lost in that way is earlier than the ledger's next start. A slot
+# may have the start of an earlier server, whose clock was ahead.
 _ISSUE = f"""
-INSERT INTO turns SELECT -1, greatest({_NEXT_TURN}, (extract(epoch FROM clock_timestamp()) * 1e6)::bigint)
+INSERT INTO turns SELECT -1, greatest(
+    {_NEXT_TURN}, (SELECT max(turn) FROM turns), (extract(epoch FROM clock_timestamp()) * 1e6)::bigint)
 ON CONFLICT (slot) DO UPDATE SET turn = greatest(turns.turn + 1, excluded.turn) RETURNING turn
 """
 # A change without a turn counts as later than all that were handed out.

@@ -61,11 +61,25 @@ INSERT INTO tombstones (prefix, due_at)
 SELECT unnest(%(prefixes)s::text[]), now() + make_interval(secs => %(after_s)s) ON CONFLICT DO NOTHING
 """
 
+# A lost row whose chunks a later version or a view reads comes back as a deleted one, which is kept for them.
+# Only a view knows the digest of what it reads, so a backup names a lost earlier version as missing.
+_KEEP_SHARED_CHUNKS = """
+WITH readers AS (SELECT user_name, lineage, coalesce(facts -> 'view' -> 'parent', facts) AS facts FROM cohorts
+    WHERE state IN ('ready', 'deleted', 'inherited') AND facts IS NOT NULL
+), needed AS (SELECT * FROM readers UNION ALL
+    SELECT user_name, facts -> 'earlier' -> 0 ->> 0, json_build_object('id', version -> 0, 'samples',
+        version -> 1, 'markers', facts -> 'markers', 'digest', repeat('0', 64), 'max_square_norm', 0)
+    FROM readers, json_array_elements(facts -> 'earlier') AS version)
+INSERT INTO cohorts (id, user_name, state, samples, markers, size_bytes, chunk_bytes, facts, lineage)
+SELECT facts ->> 'id', user_name, 'deleted', (facts ->> 'samples')::int, (facts ->> 'markers')::int, 0, 0,
+    facts, lineage
+FROM needed WHERE NOT EXISTS (SELECT FROM cohorts WHERE id = needed.facts ->> 'id') ON CONFLICT DO NOTHING
+"""
+_KEEP_OWNERS = """INSERT INTO users (name, admin) SELECT user_name, false
+FROM (SELECT user_name FROM cohorts UNION SELECT user_name FROM jobs) AS owners ON CONFLICT DO NOTHING"""
 # A lost user or cohort gets a row again, as if revoked or deleted, so that the results stay. Whatever else
 # refers to a lost row goes, the jobs last, since other rows refer to those.
-_MEND_REFERENCES = """
-INSERT INTO users (name, admin) SELECT user_name, false
-FROM (SELECT user_name FROM cohorts UNION SELECT user_name FROM jobs) AS owners ON CONFLICT DO NOTHING;
+_MEND_REFERENCES = f"""{_KEEP_OWNERS};
 INSERT INTO cohorts (id, user_name, state, samples, markers, size_bytes)
 SELECT input, user_name, 'collected', 0, 0, 0 FROM jobs, unnest(ARRAY[a, b]) AS input
 WHERE input IS NOT NULL AND NOT EXISTS (SELECT FROM cohorts WHERE id = input) ON CONFLICT DO NOTHING;
@@ -143,6 +157,12 @@ def delete_again(connection: Connection, deleted: Collection[str], restarted: Co
 def unknown(connection: Connection, held: Collection[str]) -> list[str]:
     """Those of these prefixes that belong to none of the ledger's cohorts and jobs."""
     return [prefix for (prefix,) in connection.execute(_UNKNOWN, {"prefixes": list(held)})]
+
+
+def keep_shared_chunks(connection: Connection) -> None:
+    """Call this before the store is compared with a ledger that has lost a block."""
+    connection.execute(_KEEP_OWNERS.encode())
+    connection.execute(_KEEP_SHARED_CHUNKS.encode())
 
 
 def mend_references(connection: Connection) -> None:

@@ -498,10 +498,10 @@ class Supervisor:
 
     def _limit_the_bucket(self, seen: rules.Reports) -> None:
         """A node that is away must find room for its copies, so the quota grows only while none is."""
-        disk_bytes, quota, stored = rules.room(seen)
+        _, quota, stored = rules.room(seen)
         quota = min(quota, self._disk.room_when_whole or quota)
         capacity = int(quota * (1 - 2 * bucket.QUOTA_STEP))  # and as much again for what is written meanwhile
-        self._room = disk_bytes, capacity, max(0, capacity - stored)
+        self._room = rules.room_of_all(len(self._peers) + 1, seen), capacity, max(0, capacity - stored)
         self._quota.follow(quota)
 
     def _erasure_is_due(self, seen: rules.Reports, clean: bool) -> bool:

@@ -228,6 +228,15 @@ def room(reports: Reports) -> tuple[int, int, int]:
     )
 
 
+def room_of_all(nodes: int, reports: Reports) -> int:
+    """The bytes that the disks could hold once the nodes that Ceph has given up are back.
+
+    A job fails if it can never fit, so a node's absence must not count. It is taken to be of average size.
+    """
+    holders = nodes if lack_an_osd(reports) else len({osd for group in groups(reports) for osd in group.up})
+    return room(reports)[0] * nodes // holders
+
+
 def has_ample_room(reports: Reports, room_when_whole: int) -> bool:
     """Whether the store is far from its quota, which also leaves room on the nodes that are away."""
     if not all_groups_are("active", reports):

@@ -18,6 +18,16 @@ _OPTIONS = "-c lock_timeout=500ms"
 _HAS_OLD_READER = """SELECT EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'client backend'
     AND datname = current_database() AND backend_xmin IS NOT NULL AND xact_start < now() - interval '10 s')"""
 
+# A row's long values lie in other blocks. If one of those is lost, the row would stop every backup.
+_DROP_UNREADABLE_ROWS = """SET session_replication_role = replica;
+DO $$ DECLARE name regclass; place tid; BEGIN
+    FOR name IN SELECT oid FROM pg_class WHERE relnamespace = 'public'::regnamespace AND relkind = 'r'
+        AND reltoastrelid <> 0 AND pg_relation_size(reltoastrelid) > 0
+    LOOP FOR place IN EXECUTE format('SELECT ctid FROM %s', name) LOOP BEGIN
+        EXECUTE format('SELECT length(whole::text) FROM %s whole WHERE ctid = $1', name) USING place;
+    EXCEPTION WHEN data_corrupted THEN EXECUTE format('DELETE FROM %s WHERE ctid = $1', name) USING place;
+    END; END LOOP; END LOOP; END $$"""
+
 
 def rewrite_sample_ids(config: Config, node: Node) -> None:
     """Copies the live rows into new files. A plain VACUUM would leave the dead ones' bytes in their pages."""
@@ -48,15 +58,17 @@ def remove_old_segments(config: Config, node: Node) -> None:
 
 
 def reindex_after_loss(config: Config) -> bool:
-    """Rebuilds all indexes if the ledger may be on a damaged disk, and returns whether it may.
+    """Returns whether the disk may be damaged. If so, it rebuilds the indexes and drops unreadable rows.
 
     An entry that leads into a lost block would otherwise come to lead to whichever row is put there.
     """
     try:
         with psycopg.connect(connect.dsn(config), user=connect.SUPERUSER, autocommit=True) as connection:
             [(lost_until,)] = connection.execute("SELECT current_setting(%s, true)", [connect.LOST_UNTIL])
-            for kind in ("SYSTEM", "DATABASE") if lost_until else ():
-                connection.execute(f"REINDEX {kind} {connect.DATABASE}".encode())
+            if lost_until:
+                for kind in "SYSTEM", "DATABASE":
+                    connection.execute(f"REINDEX {kind} {connect.DATABASE}".encode())
+                connection.execute(_DROP_UNREADABLE_ROWS)
             return bool(lost_until)
     except psycopg.Error as error:
         raise Unavailable(f"the ledger's indexes were not rebuilt: {error}") from None
