@@ -41,7 +41,7 @@ async def answered(call):
 
 async def test_a_commit_that_only_the_primary_holds_is_never_reported(desk: Desk, ledger: Ledger, server):
     cohort = await desk.cohort()
-    running = await desk.job(cohort)
+    running = await desk.job(cohort, size=400)  # all that its tiles take, so that one call commits them
     [claim] = await desk.claim()
     calls = [
         lambda: desk.job(cohort, key="run-7"),
