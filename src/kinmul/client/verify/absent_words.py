@@ -69,7 +69,9 @@ def _from_steps(recorded: Sequence[Sequence[Step]], cohorts: int, batches: int) 
     for steps, others in list(zip(recorded, reversed(recorded), strict=True))[:cohorts]:
         filled = {what for step in steps if step.step in (ABSENT, ADDED_SITES) for what in step.counts}
         is_aligned = any(step.step == "align" for step in steps)
-        declared = [word for step in steps if (word := declared_word([step]))]
+        # Version 0.2.0 recorded `ref` only with what it had filled in, and aligned without that word.
+        declarations = [step for step in steps if not (step.value == "ref" and step.counts)]
+        declared = [word for step in declarations if (word := declared_word([step]))]
         inferred = _word(filled, is_needed=is_aligned)
         on_reading.append(declared[0] if declared else inferred)
         unfilled = is_aligned and FILLED_SITES not in filled
