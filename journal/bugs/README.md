@@ -22,6 +22,9 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
+| N2920 | [A store node that is away for a while fails a job that waits for room](N2920-an-absent-store-node-fails-a-waiting-job.md) | a testing model |
+| N2919 | [After damage was accepted, a row with a lost long value stops every backup and erasure](N2919-a-lost-long-value-ends-all-backups.md) | a testing model |
+| N2918 | [After damage was accepted, a surviving cohort's first batch is erased](N2918-accepted-damage-erases-shared-chunks.md) | a testing model |
 | N2868 | [A sound PCA with 70% of its calls missing at random is refused](N2868-a-sound-pca-of-sparse-calls-is-refused.md) | a testing model |
 | N2825 | [`--mind` ends in a traceback for two cohorts of which one has X](N2825-mind-crashes-on-cohorts-of-two-widths.md) | a testing model |
 | N2824 | [`verify` refuses right results after markers were matched anew](N2824-verify-refuses-right-results-of-variant-sites.md) | a testing model |
