@@ -18,20 +18,35 @@ Only the last was built. The others fell to the arguments given, and have no mea
 
 `worker/inputs/paged.py` does that for both uses. An array is counted where it is allocated, and a finalizer gives its room back.
 
-## When the cache has lent everything
+## The cache's bound is no bound for them
+
+The first version refused an array once the cache had lent everything. A leader failed the job beforehand if, by an estimate, one block and one
+part of the matrix exceeded both the memory for shares and the cache. We took one block on each worker to be all that a job needs. That was wrong three times:
+
+- A lost worker's block must go somewhere, and a spare is four times as large ([N3070](bugs/N3070-a-pca-stalled-when-a-worker-died.md)).
+- A block's size depends on where its missing calls lie, which no plan knows ([N3071](bugs/N3071-a-pca-with-uneven-missing-calls-never-ended.md)).
+- The planner lets a matrix's part take half of the memory. Above 40 GiB that exceeds the default cache, so an accepted job could fail. This was found by reading.
+
+A better estimate would have to allow for any number of lost workers, and would then refuse jobs that run well. So it is deleted. The cache lends
+even more than it has, and stays empty until that is given back. Only the disk refuses. The price is that `worker.cache_bytes` does not bound a large
+PCA, and that an array which turns out not to fit has emptied the cache first. A spare that does not fit does so every ten seconds.
+
+## When the disk is full
 
 **Shares** can be made again from any request, so they can be taken away. All workers order them alike: blocks before spares, then by the job's
 rank, then by the order of the slots on that worker. One that finds no room drops the last of those behind it, and tries again. So the most urgent
-job always gets one whole block on each worker, which is all that it needs. An order by job alone would not do: a worker that stands in for another
+job always gets whole blocks, as many as fit. An order by job alone would not do: a worker that stands in for another
 could fill its room with halves of two blocks. A spare drops nothing, since it may be too large to fit at all, and would then destroy other jobs'
 shares every ten seconds.
 
-A leader fails the job if one block and one part of the matrix exceed both the memory for shares and the cache. Their sum would be the natural
-bound, but an array lies wholly in one or the other, so a job between the two bounds could wait for ever. The price is that a PCA which ran on a
-roomy disk with a tiny `worker.cache_bytes` now fails, and says what to raise.
+A holder that still has no room answers in one of two ways. If a more urgent job keeps something there, the request merely fails and is repeated,
+since that job will end or fail. Otherwise it refuses. A leader then does without that worker for that slot alone, and offers it the slot again
+every ten seconds. It gives up once more slots have been refused by every live worker of the crew than the spares make up for, and the step is ten
+seconds old. A matrix's part counts as refused when no two others keep it and the leader has no room. As with any error, the job fails when leaders on
+two machines have each given up three times. That leaves a restarting worker time to come back. A large pool takes longer, since it tries fresh leaders first.
 
-**Counts and lists** cannot be taken away from the tasks that use them. If neither the memory nor the cache has room, they stay in memory, beyond
-the budget. Refusing them would bring back the circle. That takes a cache of under 40 bytes for each marker of all running jobs, or one that PCAs have filled.
+**Counts and lists** cannot be taken away from the tasks that use them. If neither the memory nor the disk has room, they stay in memory, beyond
+the budget. Refusing them would bring back the circle.
 
 ## What it gave
 

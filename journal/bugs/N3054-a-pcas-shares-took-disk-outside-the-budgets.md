@@ -8,6 +8,7 @@ no step after 95 s: "No space left on device". On roomy disks, one worker held 3
 **Cause.** Shares beyond three tenths of the memory went to temporary files that nothing counted, and for which the cache did not make way.
 
 **Fix.** The cache lends the room, and gets it back when the array is freed. The same PCA now ends in 2 s. If not all shares fit, spares and
-less urgent jobs give theirs up. A job whose block fits no worker fails with the cause. [The design](../what-running-jobs-keep.md) has the options.
+less urgent jobs give theirs up. A job that fits no disk fails with the cause. The first fix also refused whatever exceeded
+`worker.cache_bytes`, which caused [N3070](N3070-a-pca-stalled-when-a-worker-died.md) and [N3071](N3071-a-pca-with-uneven-missing-calls-never-ended.md). [The design](../what-running-jobs-keep.md) has the options.
 
-**Tests.** `tests/worker/test_paged.py`, and the last three tests of `tests/steps/test_leading.py`.
+**Tests.** `tests/worker/test_paged.py`, and the last five tests of `tests/steps/test_leading.py`.

@@ -15,6 +15,7 @@ from kinmul.protocol.steps import Ask, Crew, Led, Prepare, ShareName
 from kinmul.protocol.tasks import Address
 from kinmul.protocol.tiles import VerifiedTile
 from kinmul.scheduling.steps import FATAL_ERRORS, Leaders, choose_roles, crew_order
+from kinmul.worker.inputs.paged import NoRoom
 from kinmul.worker.steps import asking, spreading
 from kinmul.worker.steps.links import Reply
 from tests.steps.local import Pca
@@ -51,12 +52,14 @@ class Rig:
             self.workers, 0, [Prepare("j", 0, (each,)) for each in self.shares], self.send
         )
         self.frozen, self.dead, self.asked, self.prepared = set(), set(), [], []
-        self.thawed = asyncio.Event()
+        self.thawed, self.has_room = asyncio.Event(), lambda name, point: True
 
     async def send(self, holder, wish):
         (self.asked if isinstance(wish, Ask) else self.prepared).append(holder.name)
         if holder.name in self.dead:
             raise Unavailable("it is dead")
+        if not self.has_room(holder.name, (wish.share if isinstance(wish, Ask) else wish.shares[0]).point):
+            raise NoRoom(f"{holder.name} has no room")
         if holder.name in self.frozen:
             await self.thawed.wait()
         return Reply.of(f"{wish.step} {wish.share}".encode() if isinstance(wish, Ask) else b"")
@@ -115,6 +118,36 @@ async def test_an_idle_worker_takes_the_point_of_one_that_is_down_or_accused():
     rig.workers.absent, rig.workers.accused = frozenset({"w0"}), {"w1"}
     senders = await rig.step(0)
     assert {senders[0], senders[1]} == {"w6", "w7"} and not {"w0", "w1"} & {*rig.asked}
+
+
+async def test_a_worker_that_has_no_room_for_its_spare_still_stands_in_for_a_block(monkeypatch):
+    monkeypatch.setattr(asking, "NO_ROOM_S", 0)
+    monkeypatch.setattr(asking, "REST_S", 1e6)
+    (rig := Rig()).has_room = lambda name, point: name == ("w5", "w1", "w2", "w3", None, None)[point]
+    rig.workers.absent = frozenset({"w0"})
+    for number in range(3):
+        assert await asyncio.wait_for(rig.step(number), 60) == {0: "w5", 1: "w1", 2: "w2", 3: "w3"}
+
+
+async def test_spares_make_up_for_blocks_that_fit_nobody_and_others_for_the_lost(monkeypatch):
+    monkeypatch.setattr(asking, "NO_ROOM_S", 0)
+    monkeypatch.setattr(asking, "LEAST_PATIENCE_S", 1e6)
+    (rig := Rig()).has_room = lambda name, point: point > 1
+    rig.workers.absent = frozenset({"w3"})
+    assert list(await asyncio.wait_for(rig.step(0), 60)) == [2, 3, 4, 5]
+
+
+async def test_a_leader_gives_up_once_nobody_who_is_left_has_room_and_no_sooner(monkeypatch):
+    monkeypatch.setattr(asking, "NO_ROOM_S", 0)
+    (rig := Rig(reserve=2)).has_room = lambda name, point: name == f"w{point}" and point < 4
+    rig.dead = {"w0"}  # as is one whose disk more urgent jobs fill
+    step = asyncio.create_task(rig.step(0))
+    while rig.asked.count("w0") < 3 and not step.done():
+        await asyncio.sleep(0.05)
+    assert not step.done()
+    rig.workers.absent = frozenset({"w0"})
+    with pytest.raises(NoRoom, match="leader has no room"):
+        await asyncio.wait_for(step, 60)
 
 
 def test_no_thin_matrix_is_relayed_by_a_doubtful_holder():

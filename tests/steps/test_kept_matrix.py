@@ -23,6 +23,7 @@ from kinmul.planning.topology import Topology
 from kinmul.protocol.steps import AskKeeper, Crew, Keep, Lead, SumPairs
 from kinmul.protocol.tasks import Address
 from kinmul.scheduling.steps import choose_twins
+from kinmul.worker.inputs.paged import NoRoom
 from kinmul.worker.steps.holding import Holder
 from kinmul.worker.steps.matrix import asking, making
 from tests.cli.test_kinship import europeans, load  # noqa: F401
@@ -145,7 +146,7 @@ class Pool(test_leading.Pool):
             absent,
         )
         own = Address("leader", "own", 0), self.equipment("leader"), self.holders["leader"]
-        (leader := test_leading.leading.Leader(asked, *own, self.memory, self)).hear(asked)
+        (leader := test_leading.leading.Leader(asked, *own, self)).hear(asked)
         assert bits(await leader.answer()) == expected()
         for holder in self.holders.values():
             holder.drop()
@@ -248,6 +249,14 @@ async def test_a_leader_keeps_the_matrix_itself_if_nobody_else_can(workers, copi
     workers.before = fail
     await workers.lead(absent=("w3", "w4", "w6", "w7"), copies=copies)
     assert workers.summed == {"leader": TILES}
+
+
+async def test_a_matrix_that_fits_no_disk_fails_the_job_with_the_cause(workers, tmp_path, monkeypatch):
+    monkeypatch.setattr(asking, "TRIES", 1)
+    for name in ["leader", *workers.machines]:
+        workers.give_disk(name, test_leading.Disk(tmp_path, 0))
+    with pytest.raises(NoRoom, match="leader: its disk has no room"):
+        await asyncio.wait_for(workers.lead(), 120)
 
 
 @pytest.mark.parametrize("drill", ["miscompute", "misread"])

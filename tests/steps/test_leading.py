@@ -1,8 +1,11 @@
 """Real leaders and holders in one process, with a plan that needs more workers than a test's cluster has."""
 
 import asyncio
-from collections import Counter
+import errno
+import weakref
+from collections import Counter, defaultdict
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -10,16 +13,16 @@ from msgspec.structs import replace
 
 from kinmul.data import chunks
 from kinmul.data.packing import pack
-from kinmul.errors import Corrupt, KinmulError, Unavailable
+from kinmul.errors import Corrupt, Unavailable
 from kinmul.planning.memory import MemoryBudget
 from kinmul.protocol.steps import Ask, Crew, Fetch, Lead, MakeSketch, Prepare, ShareName, Slice
 from kinmul.protocol.tasks import Address
 from kinmul.worker.drills import Drill
 from kinmul.worker.inputs.cache import DiskCache, Recent
-from kinmul.worker.inputs.paged import PagedMemory
+from kinmul.worker.inputs.paged import NoRoom, PagedMemory
 from kinmul.worker.inputs.rows import Input
-from kinmul.worker.resources.turns import Demand, Gate, Threads
-from kinmul.worker.steps import asking, checking, leading, shares, spreading
+from kinmul.worker.resources.turns import Demand, Effort, Gate, Threads
+from kinmul.worker.steps import asking, checking, holding, leading, spreading
 from kinmul.worker.steps.holding import Holder
 from kinmul.worker.steps.links import Links, Reply
 from tests.net import pool as ends
@@ -55,6 +58,26 @@ class Chunks:
         """None rots."""
 
 
+class Disk(PagedMemory):
+    """A worker that keeps nothing in memory or in its cache, and has so many bytes of disk."""
+
+    def __init__(self, folder, room):
+        super().__init__(0, DiskCache(folder, 0))
+        self.room, self.taken = room, 0
+
+    def _map(self, size):
+        with self._lock:
+            if self.taken + size > self.room:
+                raise OSError(errno.ENOSPC, "No space left on device")
+            self._count(size)
+        weakref.finalize(mapping := super()._map(size), self._count, -size)
+        return mapping
+
+    def _count(self, size):
+        with self._lock:
+            self.taken += size
+
+
 class Pool:
     def __init__(self, folder):
         self.memory, self.threads = PagedMemory(1 << 30, DiskCache(folder, 0)), Threads(2, 0)
@@ -64,6 +87,10 @@ class Pool:
             name: Holder(self.equipment(name), self.memory, self)
             for name in ["leader", *(each.name for each in CREW)]
         }
+
+    def give_disk(self, name, disk):
+        self.holders[name] = Holder(self.equipment(name), disk, self, rivals := [])
+        rivals.append(self.holders[name])
 
     def equipment(self, name):
         drill = self.drills.setdefault(name, Drill())
@@ -91,7 +118,7 @@ class Pool:
         """What the leader says once it has the answer that one process gives."""
         asked = Lead("j", 1, PLAN, 0, Crew(CREW), (), 0, absent, HELPERS)
         own = Address("leader", "own", 0), self.equipment("leader"), self.holders["leader"]
-        (leader := leading.Leader(asked, *own, self.memory, self)).hear(asked)
+        (leader := leading.Leader(asked, *own, self)).hear(asked)
         answer = await leader.answer()
         assert answer.tile(0, len(CALLS)).tobytes() == run(PLAN.reducer, CALLS).tile(0, len(CALLS)).tobytes()
         return leader.report()
@@ -154,6 +181,8 @@ async def test_a_call_must_be_signed_itself_and_its_answer_must_be_whole():
     answers = {b"whole": Reply.of(b"a piece"), b"damaged": Reply.of(b"a piece")._replace(body=b"another")}
 
     async def grant(wish):
+        if wish.piece not in answers:
+            raise NoRoom("its disk is full")
         return answers[wish.piece]
 
     server = ends.server(Links("there", "key", ends.CALLING, grant).routes())
@@ -164,6 +193,8 @@ async def test_a_call_must_be_signed_itself_and_its_answer_must_be_whole():
     assert (await links.call(there, Fetch("j", b"whole"))).body == b"a piece"
     with pytest.raises(Unavailable, match="reply of there was damaged"):
         await links.call(there, Fetch("j", b"damaged"))
+    with pytest.raises(NoRoom, match="disk is full"):
+        await links.call(there, Fetch("j", b"large"))
     links._key = "another"  # as for somebody who has replayed the socket's handshake
     with pytest.raises(Unavailable, match="request was damaged"):
         await links.call(there, Fetch("j", b"whole"))
@@ -180,42 +211,60 @@ def slot(point):
     )
 
 
-@pytest.fixture
-def cramped(workers, tmp_path):
-    """Prepares a job's slot on one worker, whose disk has the room that a leader requires and no more."""
-    memory, holders = PagedMemory(0, DiskCache(tmp_path, sum(map(shares.raw_bytes, slot(0))))), {}
+async def bytes_of(workers, folder, point):
+    holder = Holder(workers.equipment("w0"), disk := Disk(folder, 1 << 30), workers)
+    await holder.grant(Prepare("j", 1, slot(point)))
+    return disk.taken
+
+
+def one_worker(workers, disk):
+    """Returns a function that gives a job's holder."""
+    holders = defaultdict(lambda: Holder(workers.equipment("w0"), disk, workers, holders.values()))
+    return holders.__getitem__
+
+
+async def test_the_most_urgent_job_gets_the_room_for_its_shares(workers, tmp_path):
+    either = max([await bytes_of(workers, tmp_path, point) for point in (0, 1)])
+    holder = one_worker(workers, Disk(tmp_path, either))
 
     async def prepare(job, rank, point):
-        if job not in holders:
-            holders[job] = Holder(workers.equipment("w0"), memory, workers, holders.values())
-        await holders[job].grant(Prepare(job, rank, slot(point)))
+        await holder(job).grant(Prepare(job, rank, slot(point)))
 
-    return prepare
-
-
-async def test_the_most_urgent_job_gets_the_room_for_its_shares(cramped):
-    await cramped("later", 2, 0)
-    await cramped("urgent", 1, 0)
-    for job, rank, point in ("later", 2, 0), ("urgent", 1, 1):
-        with pytest.raises(Unavailable, match="cache_bytes"):
-            await cramped(job, rank, point)
-    await cramped("more urgent", 0, 1)
+    await prepare("later", 2, 0)
+    await prepare("urgent", 1, 0)
+    with pytest.raises(Unavailable, match="more urgent jobs fill the disk of w0"):
+        await prepare("later", 2, 0)
+    with pytest.raises(NoRoom, match="w0: its disk has no room"):
+        await prepare("urgent", 1, 1)
+    await prepare("more urgent", 0, 1)
 
 
 async def test_a_spare_takes_no_room_from_a_block_and_gives_up_its_own(workers, tmp_path):
-    sizes, spare = [], Prepare("urgent", 1, slot(2))
-    counting = SimpleNamespace(allocate=lambda size: sizes.append(size) or workers.memory.allocate(size))
-    await Holder(workers.equipment("w0"), counting, workers).grant(spare)
-    memory, holders = PagedMemory(0, DiskCache(tmp_path, sum(sizes))), []
-    holders += [Holder(workers.equipment("w0"), memory, workers, holders) for _ in range(2)]
-    await holders[0].grant(spare)
-    await holders[1].grant(Prepare("later", 2, slot(0)))
-    with pytest.raises(Unavailable, match="no room"):
-        await holders[0].grant(spare)
+    holder = one_worker(workers, Disk(tmp_path, await bytes_of(workers, tmp_path, 2)))
+    await holder("urgent").grant(spare := Prepare("urgent", 1, slot(2)))
+    await holder("later").grant(Prepare("later", 2, slot(0)))
+    with pytest.raises(NoRoom):
+        await holder("urgent").grant(spare)
 
 
-async def test_a_job_whose_block_fits_no_worker_fails_with_the_cause(workers, tmp_path):
-    workers.memory = PagedMemory(100_000, DiskCache(tmp_path, 100_000))
-    with pytest.raises(KinmulError, match="has room for 100,000; raise") as raised:
-        await workers.lead()
+async def test_others_make_way_for_a_share_that_a_leader_checks_a_reply_with(workers, tmp_path):
+    holder = one_worker(workers, Disk(tmp_path, await bytes_of(workers, tmp_path, 0)))
+    await holder("later").grant(Prepare("later", 2, slot(0)))
+    assert await holder("urgent").make_afresh("urgent", slot(0)[0], Effort(1))
+
+
+async def test_a_job_outlives_lost_workers_however_small_the_caches_are(workers, tmp_path):
+    """N3070, N3071."""
+    for name in list(workers.holders):
+        workers.give_disk(name, Disk(tmp_path, 1 << 30))
+    await workers.lead(absent=("w0", "w1", "w2"))
+
+
+async def test_a_job_whose_block_fits_no_disk_fails_with_the_cause(workers, tmp_path, monkeypatch):
+    monkeypatch.setattr(asking, "NO_ROOM_S", 0)
+    monkeypatch.setattr(holding, "gc", Mock())  # hundreds of refusals in one process would take minutes
+    for name in list(workers.holders):
+        workers.give_disk(name, Disk(tmp_path, 1000))
+    with pytest.raises(NoRoom, match=r"leader: its disk has no room .*No space left") as raised:
+        await asyncio.wait_for(workers.lead(), 120)
     assert not isinstance(raised.value, Unavailable), "the job would wait for ever"

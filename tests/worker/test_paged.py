@@ -43,11 +43,13 @@ def test_the_cache_makes_way_for_as_long_as_the_array_lives(tmp_path):
     part = memory.allocate(700)[:10]
     cache.write("new", bytes(100))
     assert {each.name for each in tmp_path.iterdir()} == {"chunk8", "chunk9", "new"}
-    with pytest.raises(NoRoom, match="cache_bytes"):
-        memory.allocate(301)
-    assert np.array_equal(memory.keep(np.arange(1000)), np.arange(1000))
-    del part
-    assert is_on_disk(memory.allocate(1000))
+    more = memory.allocate(5000)  # N3070: the disk has room, so the cache's bound refuses nothing
+    cache.write("newer", bytes(100))
+    assert is_on_disk(more) and not list(tmp_path.iterdir())
+    del part, more
+    for nth in range(11):
+        cache.write(f"later{nth}", bytes(100))
+    assert len(list(tmp_path.iterdir())) == 10
 
 
 def test_a_full_disk_costs_the_cache_more_and_none_of_its_budget(tmp_path, monkeypatch):
@@ -62,6 +64,7 @@ def test_a_full_disk_costs_the_cache_more_and_none_of_its_budget(tmp_path, monke
     assert is_on_disk(memory.allocate(300))
     with pytest.raises(NoRoom, match="No space left"):
         memory.allocate(600)
+    assert np.array_equal(memory.keep(np.arange(1000)), np.arange(1000))
     room = 1000
     assert is_on_disk(memory.allocate(1000))
 

@@ -88,15 +88,6 @@ class Shape:
         return [outputs[top : top + step] for top in range(0, len(outputs), step)]
 
 
-def bytes_of_raw_share(outputs: int, terms: int, missing_share: float) -> int:
-    """Returns what a `Share` of one block allocates, if its missing calls are spread evenly."""
-    size = outputs * -(-terms // _SLAB) * _SLAB
-    if path() == PORTABLE:
-        return size
-    cells = size * missing_share / _CELL + outputs * -(-terms // _SPAN)  # each span's last cell is part empty
-    return size // 4 + (int(_CELL_BYTES * cells) if 0 < missing_share <= LISTED else 0)
-
-
 class Share:
     """Some `outputs` of Σ weight · block. `add` all of its samples, and then `multiply` from any threads.
 

@@ -49,15 +49,13 @@ class Recent(Generic[K, V]):
     def resize(self, limit: int) -> None:
         with self._lock:
             self._limit = limit
-            while self._size > limit:
+            while self._size > max(0, limit):
                 self._evict_oldest()
 
-    def lend(self, size: int) -> bool:
-        """Lowers the limit by so many bytes, unless it has fewer left. A negative size gives them back."""
+    def lend(self, size: int) -> None:
+        """Lowers the limit by so many bytes, even below nothing. A negative size gives them back."""
         with self._lock:
-            if fits := size <= self._limit:
-                self.resize(self._limit - size)
-            return fits
+            self.resize(self._limit - size)
 
     def expire(self, age_s: float) -> None:
         """Evicts what has not been used for so long."""
@@ -155,8 +153,8 @@ class DiskCache:
     def shrink(self, size: int) -> bool:
         return self._files.shrink(size)
 
-    def lend(self, size: int) -> bool:
-        return self._files.lend(size)
+    def lend(self, size: int) -> None:
+        self._files.lend(size)
 
     def holds(self, name: str) -> bool:
         """Whether the file is here already. Unlike `has`, this makes no system call."""

@@ -11,7 +11,7 @@ from typing import Any, TypeVar, cast
 import numpy as np
 from numpy.typing import NDArray
 
-from kinmul.errors import Unavailable
+from kinmul.errors import Refused
 from kinmul.worker.inputs.cache import DiskCache
 
 T = TypeVar("T")
@@ -19,37 +19,38 @@ T = TypeVar("T")
 LINE = 64  # of the processor's cache. The kernel is slower on an array that does not begin at one
 
 
-class NoRoom(Unavailable):
-    """Running jobs have taken all that the budgets allow, or the disk is full."""
+class NoRoom(Refused):
+    """A worker's disk does not take an array, although the cache has made way."""
+
+    def __init__(self, message: str) -> None:
+        super().__init__("no-room", message)
 
 
 class PagedMemory:
     """Arrays lie in memory up to a limit, and beyond it in files without a name, which the system pages.
 
-    The cache lends the room for those files. An array gives its room back when nothing refers to it any more.
+    The cache lends the room for those files, until nothing refers to their arrays any more. They may take
+    more than all of it, since a job cannot do without them: only the disk itself refuses one.
     Evicting can take long, so call this from another thread than the event loop's.
     """
 
     def __init__(self, limit: int, cache: DiskCache) -> None:
         self._left, self._cache, self._lock = limit, cache, threading.RLock()
-        # Arrays of so many bytes in all fit while there are no others, whatever their sizes and their order.
-        self.sure_bytes = max(limit, cache.limit)
 
     def allocate(self, size: int) -> NDArray[np.uint8]:
         """Returns so many bytes of zeros."""
         if self._take(size):
             weakref.finalize(array := np.zeros(size + LINE, np.uint8), self._take, -size)
             return array[-array.ctypes.data % LINE :][:size]
-        if not self._cache.lend(size):
-            raise NoRoom(
-                f"a worker has no room for {size:,} more bytes, since running jobs fill the "
-                f"{self._cache.limit:,} of worker.cache_bytes"
-            )
+        self._cache.lend(size)
         try:
             weakref.finalize(mapping := self._map(size), self._cache.lend, -size)
         except OSError as error:
             self._cache.lend(-size)
-            raise NoRoom(f"a worker has no room for {size:,} more bytes: {error}") from None
+            raise NoRoom(
+                f"its disk has no room for {size:,} more bytes of this job ({error.strerror}); give the "
+                "workers more disk or memory, add workers, or prune the markers"
+            ) from None
         return np.frombuffer(mapping, np.uint8)
 
     def keep(self, array: NDArray[Any]) -> NDArray[Any]:

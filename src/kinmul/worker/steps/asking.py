@@ -4,6 +4,7 @@ A *slot* is a raw block or a part of a spare. Spares rest while all blocks keep 
 cost more and their replies would fill the leader's link. One is asked for each block that falls behind the
 others, and from the start of each step for as long as it is passed. Meanwhile an idle worker makes that
 block's share, and takes over. A busy one does so only if too few answer.
+A worker that has no room for a slot is lost for that slot alone. If too many fit nobody, the leader gives up.
 """
 
 import asyncio
@@ -22,6 +23,7 @@ from kinmul.errors import Corrupt, KinmulError
 from kinmul.planning.steps import SPARE_PARTS
 from kinmul.protocol.steps import Ask, Crew, Prepare, ShareName, Wish
 from kinmul.protocol.tasks import Address
+from kinmul.worker.inputs.paged import NoRoom
 from kinmul.worker.steps.links import Reply
 from kinmul.worker.steps.spans import Spans
 from kinmul.worker.steps.spreading import Tree
@@ -36,6 +38,7 @@ LATE, LEAST_PATIENCE_S = 3, 0.5
 # If none has come at all, it waits so long, and for the making of the shares. Before that, the job's owner
 # will have said who is down.
 SILENCE_S, SLOWEST_GENOTYPES_S = 30.0, 1e8
+NO_ROOM_S = 10.0  # for which a step waits for room, or for a lost worker, before its leader gives up
 LOOK_S = 0.25
 
 Request = tuple[int, str]  # a slot of the group, and a worker
@@ -62,7 +65,10 @@ class Workers:
 
     def is_usable(self, name: str) -> bool:
         rested = name not in self.rests_until or self.rests_until[name] <= time.monotonic()
-        return rested and (name == self.own.name or not (name in self.absent or name in self.accused))
+        return rested and not self.is_out(name)
+
+    def is_out(self, name: str) -> bool:
+        return name != self.own.name and (name in self.absent or name in self.accused)
 
     def is_doubted(self, name: str) -> bool:
         return name in self.doubted_until and time.monotonic() < self.doubted_until[name]
@@ -122,6 +128,7 @@ class Group:
         ]  # best first
         self._unready: set[Request] = set()  # stand-ins that are making their shares
         self._preparing: set[Request] = set()
+        self._refused: dict[Request, str] = {}  # for lack of room, until `keep_ready` has the shares made
         self._behind: Counter[Request] = Counter()  # unanswered requests of steps that have ended
         self._unanswered: dict[asyncio.Future[Reply], tuple[_Round | None, Request]] = {}
         self._misses: Counter[int] = Counter()  # by slot, since it last got a stand-in
@@ -219,9 +226,8 @@ class Group:
         if slot in step.replies or slot in step.expected:
             return True
         for request in sorted(((slot, name) for name in self._holders[slot]), key=self._is_doubtful):
-            if self._workers.is_usable(name := request[1]) and not (
-                request in step.asked or self._behind[request]
-            ):
+            if self._is_usable(request) and not (request in step.asked or self._behind[request]):
+                name = request[1]
                 step.asked.add(request)
                 doubtful, address = self._is_doubtful(request), self._workers.addresses[name]
                 sources = () if step.ask.thin else step.tree.sources(address, doubtful=doubtful)
@@ -235,7 +241,7 @@ class Group:
 
     def _is_doubtful(self, request: Request) -> bool:
         is_slow = self._behind[request] or request in self._unready or self._workers.is_doubted(request[1])
-        return bool(is_slow) or not self._workers.is_usable(request[1])
+        return bool(is_slow) or not self._is_usable(request)
 
     def _share(self, ask: Ask, slot: int) -> ShareName:
         return replace(ask.share, point=self._shares[slot].point, part=self._shares[slot].part)
@@ -259,16 +265,29 @@ class Group:
                 self._workers.doubted_until[name] = time.monotonic() + REST_S
 
     def _usable(self, slot: int) -> list[str]:
-        return [name for name in self._holders[slot] if self._workers.is_usable(name)]
+        return [name for name in self._holders[slot] if self._is_usable((slot, name))]
+
+    def _is_usable(self, request: Request) -> bool:
+        return request not in self._refused and self._workers.is_usable(request[1])
+
+    def _fits_nobody(self, slot: int) -> bool:
+        workers = self._workers
+        everybody = (workers.own, *workers.crew.holders, *workers.crew.reserve)
+        return all((slot, each.name) in self._refused or workers.is_out(each.name) for each in everybody)
 
     def _replace_lost(self, step: _Round) -> None:
         lost = [
             slot for slot in range(len(self._holders)) if not (slot in step.replies or self._usable(slot))
         ]
+        homeless = list(filter(self._fits_nobody, lost))
+        if not self._can_spare(homeless) and time.monotonic() > step.began + NO_ROOM_S:
+            raise NoRoom(self._refused[homeless[0], self._workers.own.name])
+        lost.sort(key=homeless.__contains__)  # the spares must make up for those
         for nth, slot in enumerate(lost):
-            self._add_holder(
-                slot, only_idle=len({self._shares[s].point for s in lost[nth:]}) <= len(self._spares)
-            )
+            self._add_holder(slot, only_idle=self._can_spare(lost[nth:]))
+
+    def _can_spare(self, slots: list[int]) -> bool:
+        return len({self._shares[slot].point for slot in slots}) <= len(self._spares)
 
     def _replace_late(self, step: _Round, count: int) -> None:
         """The first time, it only has the spares asked, if they have not been."""
@@ -303,12 +322,17 @@ class Group:
     def _ended(self, asked_at: float, task: asyncio.Future[Reply]) -> None:
         step, request = self._unanswered.pop(task)
         slot, name = request
-        if failed := task.cancelled() or bool(error := task.exception()):
+        error = None if task.cancelled() else task.exception()
+        if not (failed := task.cancelled() or bool(error)):
+            self._refused.pop(request, None)
+        elif isinstance(error, NoRoom):
+            self._refused[request] = str(error)
+        else:
             self._workers.rests_until[name] = time.monotonic() + REST_S
-            if not task.cancelled():
-                self._workers.trouble = str(error) if isinstance(error, KinmulError) else repr(error)
-                if isinstance(error, Corrupt) and name == self._workers.own.name:
-                    self._unreadable = error
+        if error:
+            self._workers.trouble = str(error) if isinstance(error, KinmulError) else repr(error)
+            if isinstance(error, Corrupt) and name == self._workers.own.name:
+                self._unreadable = error
         if step is None:
             self._preparing.remove(request)
             self._unready.discard(request)

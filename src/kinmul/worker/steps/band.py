@@ -16,7 +16,7 @@ from kinmul.worker.steps.asking import Group, Workers
 from kinmul.worker.steps.checking import Checker
 from kinmul.worker.steps.links import Reply
 from kinmul.worker.steps.racing import all_of
-from kinmul.worker.steps.shares import raw_bytes, rows_of
+from kinmul.worker.steps.shares import rows_of
 from kinmul.worker.steps.spreading import Tree
 
 Send = Callable[[Address, Wish], Awaitable[Reply]]
@@ -39,7 +39,6 @@ class Band:
         self._helpers = list(zip(spans, asked.helpers[numbers.start * plan.p :], strict=False))
         # A spare's third plane is not worth making unless a step needs it.
         usual = [self.share(over, each[:2]) for over, each in planes.items() if each]
-        self.block_bytes = sum(map(raw_bytes, _at(usual, *raw[0][1:])))  # that the first block's holder keeps
         prepare = partial(Prepare, asked.job, asked.rank, neighbours=tuple(neighbours) * self._is_traded)
         self.groups = [
             Group(

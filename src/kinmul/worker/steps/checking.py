@@ -11,11 +11,11 @@ import numpy as np
 from msgspec.structs import replace
 
 from kinmul.arithmetic.thin import code, wire
+from kinmul.arithmetic.thin.share import Share
 from kinmul.arithmetic.thin.step import Sums, Thin
 from kinmul.check.thin import Sketch
 from kinmul.errors import KinmulError, Unavailable
 from kinmul.protocol.steps import MakeSketch, ShareName
-from kinmul.worker.inputs.paged import PagedMemory
 from kinmul.worker.resources.turns import Effort
 from kinmul.worker.steps import shares, sketching
 from kinmul.worker.steps.asking import SILENCE_S, SLOWEST_GENOTYPES_S
@@ -30,6 +30,7 @@ LATE, LATE_S = 1.3, 0.3
 # If most have not answered, it waits as long as for the first replies of a step.
 
 Helper = Callable[[MakeSketch], Awaitable[Reply]]
+MakeShare = Callable[[ShareName, Effort], Awaitable[list[Share]]]
 
 
 class WrongSketch(Exception):
@@ -37,9 +38,9 @@ class WrongSketch(Exception):
 
 
 class Checker:
-    def __init__(self, equipment: Equipment, memory: PagedMemory, effort: Effort, whole: MakeSketch) -> None:
+    def __init__(self, equipment: Equipment, make: MakeShare, effort: Effort, whole: MakeSketch) -> None:
         """`whole` would ask for the sketch of all the band."""
-        self._equipment, self._memory, self._effort, self._whole = equipment, memory, effort, whole
+        self._equipment, self._make, self._effort, self._whole = equipment, make, effort, whole
         self._band = range(*whole.rows)
         self._was_helped = False
         self._suspects: set[tuple[int, tuple[int, int]]] = set()  # the points and parts that have been wrong
@@ -87,8 +88,9 @@ class Checker:
                 if not own.equals(helped):
                     raise WrongSketch
             for name in sorted(replies, key=lambda each: (each.point, each.part) not in self._suspects):
-                parts = await shares.make(self._equipment, self._memory, name, self._effort)
+                parts = await self._make(name, self._effort)
                 own_sums = await shares.multiply(self._equipment, parts, name, thin, self._effort)
+                del parts  # or the next share would need room beside it
                 reply, replies[name] = replies[name], Reply.of(wire.pack(own_sums))
                 if replies[name].checksum != reply.checksum:
                     wrong.append(name)

@@ -7,7 +7,7 @@ each product is computed once and kept for the others.
 import asyncio
 import gc
 import time
-from collections.abc import Callable, Collection, Coroutine, Hashable
+from collections.abc import Awaitable, Callable, Collection, Coroutine, Hashable
 from functools import partial
 from typing import NamedTuple, TypeVar
 
@@ -112,6 +112,11 @@ class Holder:
         finally:
             self.used_at, self.users = time.monotonic(), self.users - 1
 
+    async def make_afresh(self, job: str, name: ShareName, effort: Effort) -> list[Share]:
+        """Returns a share that is not kept, for a leader to check a reply with."""
+        make = partial(shares.make, self._equipment, self._memory, name, effort)
+        return await self._in_room(None, job, effort.rank, make)
+
     async def _grant_as_keeper(self, wish: Keep | SumPairs | AskKeeper) -> Reply:
         self._require_running()
         match wish:
@@ -123,7 +128,7 @@ class Holder:
                     summers: dict[str, matrix.Summer] = {**twins, self._equipment.name: self.grant}
                     maker = matrix.Maker(self._equipment, wish, summers, self._pace)
                     make = partial(maker.make, self._memory.allocate)
-                    self._parts[name] = self._start(self._in_room(name, wish, make))
+                    self._parts[name] = self._start(self._in_room(name, wish.job, wish.rank, make))
                 return (await _outcome(self._parts[name]))[1]
             case SumPairs():
                 key = checksum_of(replace(wish, rank=0))
@@ -146,26 +151,30 @@ class Holder:
         if _is_lacking(self._shares.get(name)):
             market = market if name.is_traded else None
             make = partial(shares.make, self._equipment, self._memory, name, Effort(wish.rank), market)
-            self._shares[name] = self._start(self._in_room(name, wish, make))
+            self._shares[name] = self._start(self._in_room(name, wish.job, wish.rank, make))
         return self._shares[name]
 
     async def _in_room(
-        self,
-        name: ShareName | bytes,
-        wish: Ask | Prepare | Keep,
-        make: Callable[[], Coroutine[None, None, T]],
+        self, name: ShareName | bytes | None, job: str, rank: float, make: Callable[[], Awaitable[T]]
     ) -> T:
-        """Makes a share or a part. While there is no room, it drops the last of those behind it."""
+        """Makes a share or a part. While the disk is full, it drops the last of those behind it.
+
+        Then it raises `Unavailable` if a more urgent job has room to give back, and otherwise `NoRoom`.
+        What has no name is not kept, and so is never dropped.
+        """
         is_spare = isinstance(name, ShareName) and name.point >= name.blocks
         slot = (name.band, name.point, name.part) if isinstance(name, ShareName) else name
-        own = _Standing(is_spare, wish.rank, wish.job, self._slots.setdefault(slot, len(self._slots)))
+        own = _Standing(is_spare, rank, job, self._slots.setdefault(slot, len(self._slots)))
+        has_looked_twice = False  # a job that has just ended may not have freed its shares yet
         while True:
-            self._standings[name] = own
+            if name:
+                self._standings[name] = own
             try:
                 return await make()
             except NoRoom as error:
-                cause = str(error)  # the error itself would keep the arrays that were made so far
-            self._standings.pop(name, None)
+                cause = f"{self._equipment.name}: {error}"  # the error would keep the arrays made so far
+            if name:
+                self._standings.pop(name, None)
             held = [(place, rival, key) for rival in self._rivals for key, place in rival._standings.items()]
             last = max(held, key=lambda each: each[0], default=None)
             makes_way = last is not None and last[0] > own and not is_spare
@@ -173,8 +182,13 @@ class Holder:
                 last[1]._give_up(last[2])
             await asyncio.sleep(FREEING_S)
             gc.collect()  # the traceback of cancelled work may be all that still refers to a share
-            if not makes_way:
-                raise Unavailable(cause)
+            if makes_way:
+                continue
+            if any((place.rank, place.job) < (rank, job) for place, _, _ in held):
+                raise Unavailable(f"more urgent jobs fill the disk of {self._equipment.name}")
+            if has_looked_twice:
+                raise NoRoom(cause)
+            has_looked_twice = True
 
     def _give_up(self, name: ShareName | bytes) -> None:
         """A leader that asks for it later has it made again."""

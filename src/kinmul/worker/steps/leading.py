@@ -27,15 +27,13 @@ from kinmul.analyses.steps.interface import (
 from kinmul.arithmetic.thin import wire
 from kinmul.arithmetic.thin.dense import Vectors
 from kinmul.arithmetic.thin.step import Over, Step, Sums, Thin
-from kinmul.arithmetic.thin.symmetric import TILE, tile_count
 from kinmul.check.thin import fresh_seed
 from kinmul.data.chunks import digest
-from kinmul.errors import KinmulError, Unavailable
+from kinmul.errors import Unavailable
 from kinmul.planning.steps import bands
 from kinmul.protocol.steps import Ask, Lead, Led, MakeSketch
 from kinmul.protocol.tasks import Address
 from kinmul.protocol.tiles import VerifiedTile
-from kinmul.worker.inputs.paged import PagedMemory
 from kinmul.worker.resources.turns import Effort
 from kinmul.worker.steps import reading
 from kinmul.worker.steps.asking import Workers
@@ -63,19 +61,11 @@ class _Thin(NamedTuple):
 
 
 class Leader:
-    def __init__(
-        self,
-        asked: Lead,
-        own: Address,
-        equipment: Equipment,
-        holder: Holder,
-        memory: PagedMemory,
-        links: Links,
-    ) -> None:
+    def __init__(self, asked: Lead, own: Address, equipment: Equipment, holder: Holder, links: Links) -> None:
         assert isinstance(asked.plan.reducer, Analysis)
         self._job, self._plan, self._analysis = asked.job, asked.plan, asked.plan.reducer
         self._equipment, self._pieces, self._workers = equipment, holder.pieces, Workers(own, asked.crew)
-        self._rank, self._memory = asked.rank, memory
+        self._rank, self._make_share = asked.rank, partial(holder.make_afresh, asked.job)
         self._efforts = {kind: Effort(asked.rank) for kind in ("multiply", "check", "lead")}
         kinds: tuple[Over, ...] = "markers", "samples"
         self._planes = {
@@ -112,7 +102,6 @@ class Leader:
 
     async def answer(self) -> Answer:
         """Raises `NoAnswer` if the analysis has none."""
-        self._require_room()
         tasks = [task for band in self._bands for task in band.start(self._checker(band.rows))]
         try:
             while True:
@@ -139,27 +128,11 @@ class Leader:
             segments.append(segment)
         return tuple(segments)
 
-    def _require_room(self) -> None:
-        """Raises unless a worker like this one has room for one block and one part of the matrix.
-
-        That is enough for the job to end, since spares and less urgent jobs make way.
-        """
-        needed = self._bands[0].block_bytes
-        if parts := len(self._workers.crew.twins):
-            tiles = tile_count(self._analysis.matrix_size(self._plan.a.samples))
-            needed += 4 * TILE**2 * -(-tiles // parts)
-        if needed > self._memory.sure_bytes:
-            raise KinmulError(
-                f"each worker of this analysis must keep {needed:,} bytes, and {self._equipment.name} has "
-                f"room for {self._memory.sure_bytes:,}; raise worker.cache_bytes to that, add workers, or "
-                "prune the markers"
-            )
-
     def _checker(self, band: range) -> Checker:
         tasks = tuple((over, plane) for over, planes in self._planes.items() for plane in planes)
         rows = band.start, band.stop
         whole = MakeSketch(self._job, self._rank, self._plan.a, band.start, rows, tasks, fresh_seed())
-        return Checker(self._equipment, self._memory, self._efforts["check"], whole)
+        return Checker(self._equipment, self._make_share, self._efforts["check"], whole)
 
     async def _analyse(self) -> Answer:
         cohort, self._begun, self._steps = self._plan.a, 0, 0

@@ -18,10 +18,11 @@ import msgspec
 from aiohttp import web
 from xxhash import xxh3_128_digest
 
-from kinmul.errors import KinmulError, Unavailable
+from kinmul.errors import KinmulError, Refused, Unavailable
 from kinmul.net import calls, http
 from kinmul.protocol.steps import Wish
 from kinmul.protocol.tasks import Address
+from kinmul.worker.inputs.paged import NoRoom
 from kinmul.worker.peers import endpoint
 
 ROUTE = "/steps/{actor}"
@@ -68,13 +69,15 @@ class Links:
         return {("GET", ROUTE): serve}
 
     async def call(self, peer: Address, wish: Wish) -> Reply:
-        """Raises `Unavailable` unless the answer is whole and belongs to this wish."""
+        """Raises the peer's `NoRoom`, or else `Unavailable` unless the answer is whole and for this wish."""
         if peer.name == self._name:
             return await self._grant(wish)
         signature = self._signature(message := _encode(wish))
         try:
             answer = await self._line(peer).call("", signature + message, LONGEST_S)
         except KinmulError as error:
+            if isinstance(error, Refused) and error.reason == "no-room":
+                raise NoRoom(error.message) from None
             raise Unavailable(f"{peer.name}: {error}") from None
         found = checksum(body := memoryview(answer)[_HEAD.size :])
         if len(answer) < _HEAD.size or not answer.startswith(signature + found):

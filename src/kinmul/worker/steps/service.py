@@ -101,7 +101,7 @@ class StepJobs:
         if (leading := self._leading.get(asked.job)) is None:
             holder, own = self._holder(asked.job), self._own()
             address = Address(own.name, own.host, own.port)
-            leader = Leader(asked, address, self._equipment, holder, self._memory, self._links)
+            leader = Leader(asked, address, self._equipment, holder, self._links)
             leading = _Leading(leader, asked.crew, asyncio.create_task(self._answer(leader, asked)))
             self._leading[asked.job] = leading
         leading.asked_at = time.monotonic()

@@ -10,7 +10,7 @@ import numpy as np
 
 from kinmul.arithmetic.kernel import Stop
 from kinmul.arithmetic.thin import code
-from kinmul.arithmetic.thin.share import PANEL, Packed, Shape, Share, bytes_of_raw_share
+from kinmul.arithmetic.thin.share import PANEL, Packed, Shape, Share
 from kinmul.arithmetic.thin.step import Plane, Sums, Thin
 from kinmul.data.chunks import row_bytes
 from kinmul.protocol.steps import ShareName
@@ -32,12 +32,6 @@ def shape_of(name: ShareName) -> Shape:
 
 def outputs_of(name: ShareName) -> range:
     return shape_of(name).part(*name.part)
-
-
-def raw_bytes(name: ShareName) -> int:
-    """Returns the bytes that a raw block's share takes."""
-    missing_share = name.cohort.missing / name.cohort.samples / name.cohort.markers
-    return bytes_of_raw_share(len(outputs_of(name)), shape_of(name).terms, missing_share)
 
 
 def rows_of(name: ShareName) -> list[range]:

@@ -23,6 +23,7 @@ from kinmul.arithmetic.thin.symmetric import TILE, VECTORS
 from kinmul.errors import KinmulError
 from kinmul.planning.kept_matrix import KEEPERS
 from kinmul.protocol.steps import AskKeeper, Keep, Lead, MatrixPart
+from kinmul.worker.inputs.paged import NoRoom
 from kinmul.worker.resources.turns import Effort
 from kinmul.worker.steps.asking import KEEP_READY_S, LOOK_S, SILENCE_S, Workers
 from kinmul.worker.steps.band import Send
@@ -50,6 +51,7 @@ class _Part:
     # A request that was not needed goes on, so that its keeper gets ready and is sent no other meanwhile.
     passed: dict[str, asyncio.Task[Reply | None]] = field(default_factory=dict)
     is_own: bool = False  # no two others could keep it, so only the leader is asked
+    refusal: str = ""  # why the leader has no room for it
 
 
 class Keepers:
@@ -122,7 +124,9 @@ class Keepers:
                     if not (name := self._next_keeper(part, set(calls), unfit, last_resort=not awaited)):
                         break
                     send(name)
-                if not awaited and own in replies:
+                if not awaited:
+                    if own not in replies:
+                        raise NoRoom(part.refusal)
                     part.is_own = True
                     return self._take(part, replies, [own])
                 began, lacking = time.monotonic(), [call for call in calls.values() if not call.done()]
@@ -201,7 +205,7 @@ class Keepers:
         return name
 
     async def _ask(self, part: _Part, name: str, ask: AskKeeper) -> Reply | None:
-        """None if it keeps failing. Only the leader's own failure is raised."""
+        """None if it keeps failing. The leader's own failure is raised, unless it only lacks room."""
         if earlier := part.passed.get(name):
             await asyncio.wait([earlier])
         began = time.monotonic()
@@ -214,7 +218,9 @@ class Keepers:
                 return reply
             except KinmulError as error:
                 if name == self._workers.own.name:
-                    raise
+                    if not isinstance(error, NoRoom):
+                        raise
+                    part.refusal = str(error)
                 part.ready.discard(name)
                 self._workers.trouble = str(error)
             await asyncio.sleep(RETRY_S)
