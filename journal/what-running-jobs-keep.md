@@ -54,5 +54,9 @@ the budget. Refusing them would bring back the circle.
 | --- | --- | --- |
 | a PCA of 24,000 x 24,000 on disks of the documented size, with full caches | no step in 95 s | 2 s |
 | 36 matrices of two million markers on workers of 512 MiB: a worker's own memory, of 1,037 MB allowed | 1,277 MB | 725 MB |
+| such a PCA with caches of 100 MB on roomy disks, and one or two of four workers killed | stood still under the cache's bound | done within 22 s |
+| the same on disks of 110 MB, with one worker killed | not run | 9 s |
+| three of them at once on those disks | not run | 62 s |
+| one on disks of 30 MB | not run | fails with the cause after 51 s |
 
 Each is one run on a busy machine. A plain table takes none of these paths.
