@@ -22,6 +22,8 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
+| N3071 | [A PCA with uneven missing calls passed the test of room, and never ended](N3071-a-pca-with-uneven-missing-calls-never-ended.md) | a testing model |
+| N3070 | [A PCA stood still when a worker died, although the disks had room](N3070-a-pca-stalled-when-a-worker-died.md) | a testing model |
 | N2920 | [A store node that is away for a while fails a job that waits for room](N2920-an-absent-store-node-fails-a-waiting-job.md) | a testing model |
 | N2919 | [After damage was accepted, a row with a lost long value stops every backup and erasure](N2919-a-lost-long-value-ends-all-backups.md) | a testing model |
 | N2918 | [After damage was accepted, a surviving cohort's first batch is erased](N2918-accepted-damage-erases-shared-chunks.md) | a testing model |
