@@ -253,6 +253,7 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [The stall of 33 seconds](the-stall-of-33-seconds.md)
 - [Where the time goes on a pool](where-the-time-goes.md)
 - [Every aim on one machine, with its figure](every-aim-on-one-machine.md)
+- [What the fixes of 0.3.1 cost the main job](what-the-fixes-of-0-3-1-cost.md)
 
 ## Checking the promises
 

@@ -26,6 +26,7 @@ The multixacts' bound is still read a moment after the position is fixed. A bloc
 4. **Let the operator overrule it.** A node with such data now waits, and says so in its lease, where it used to exit. `accept-loss` then mends the commit log from its witnesses, and rebuilds the indexes. Only the elected node keeps its data.
 
 Our first version of step 4 only excused what had been found, and a tester broke it in three ways within half an hour ([N2911](bugs/N2911-an-accepted-blocks-keys-lead-to-new-rows.md), [N2917](bugs/N2917-backups-after-accepted-damage-do-not-restore.md), [N2912](bugs/N2912-an-accepted-commit-log-is-not-guarded.md)).
+A second tester found three more ([N2918](bugs/N2918-accepted-damage-erases-shared-chunks.md), [N2919](bugs/N2919-a-lost-long-value-ends-all-backups.md), and [N2921](bugs/N2921-a-lost-cohorts-result-has-row-numbers.md), which is open).
 A guard's finding describes a state that goes on doing harm, so silencing it is not enough.
 
 A failed checksum was known only from PostgreSQL's counter, which a torn read by `pg_basebackup` raises too. It is now confirmed by reading the files, at about 15 MB/s in plain Python. numpy would be faster, but its import
@@ -54,3 +55,5 @@ records and not on a suspicion. The marks stop the service, and erase nothing wi
 
 `tests/ops/postgres_ha/test_busy.py` makes tens of thousands of transactions between checkpoints, with multixacts, aborts and autovacuum every second. It kills the primary, kills a standby after a flush, stops the primary in order, and cuts the
 power of all disks, dropping unsynced writes. On 0.3.0 its first two tests fail, and the ledger never recovers. With the first version of the fix it ran for 33 minutes, and no disk was given up. A testing model's own run, of 734,000 transactions on four ledgers with PostgreSQL 15, raised no suspicion either.
+
+The later version of the detector ran that file six times, and twice more on two cores until it was stopped in the last test, without an alarm. It has not had the half hour.

@@ -6,7 +6,7 @@ Status: fixed. Found by a testing model.
 
 **Cause.** No foreign key leads from a version to its predecessors, or from a view to its parent.
 
-**Fix.** Each such row comes back as a deleted cohort, which the collector keeps for as long as it is read.
+**Fix.** Each such row comes back as a deleted cohort, which the collector keeps for as long as it is read. A reviewing model then saw that a version with both a view and an heir came back without its lineage, and so went with the view. That is mended too.
 
 **What remains.** The lost version's digest is not known, so a backup cannot list its chunks. It names that version as lost, and exits with 1, until the cohort has been uploaded again.
 

@@ -7,6 +7,9 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
+| N2922 | [A drained worker gets work again as soon as its node restarts](N2922-a-restart-ends-a-draining.md) | a testing model |
+| R3072 | [A PCA may fail on a disk that is full only for a while, and its shares may fill a disk](R3072-a-pca-and-full-disks.md) | a reviewing model |
+| N2921 | [After damage was accepted, a lost cohort's result has row numbers for its sample IDs](N2921-a-lost-cohorts-result-has-row-numbers.md) | a testing model |
 | R2884 | [A coordinator's memory has no bound for all users together](R2884-no-bound-on-all-users-memory.md) | reading |
 | N2883 | [PC-Relate lists no pair of an inbred family, and names no group of over 50](N2883-pc-relate-lists-no-pair-of-an-inbred-family.md) | a testing model |
 | N2882 | [An ancestry of under about ten on a small array is projected wrongly](N2882-a-tiny-ancestry-on-a-small-array-is-misplaced.md) | a testing model |

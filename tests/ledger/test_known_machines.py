@@ -9,6 +9,7 @@ from kinmul.ledger.records import members
 from kinmul.ledger.records.ownership import JobProgress
 from kinmul.protocol.members import Member
 from tests.ledger.desk import TILES
+from tests.open_bugs.marker import BugShows, open_bug
 
 ONE_NODE = ["york-0a1b2c-0", "york-0a1b2c-1"]
 TWO_NODES = [*ONE_NODE, "leeds-3d4e5f"]
@@ -151,3 +152,13 @@ async def test_releasing_a_worker_that_only_a_restore_has_listed_adds_no_machine
     assert await ledger.members.release("checker", key) and await ledger.members.release("checker", key)
     assert await ledger.members.release("one") and not await ledger.members.release("nobody")
     assert {each.machine for each in await ledger.members.all()} == await ledger.members.machines() == {"one"}
+
+
+@open_bug("N2922")
+async def test_a_drained_worker_stays_drained_when_its_node_restarts(desk, ledger):
+    await desk.enrol_holders()
+    await ledger.members.drain("checker", None)
+    [drained] = [member for member in await ledger.members.all() if member.draining]
+    await ledger.members.register([msgspec.structs.replace(drained, node_start="again", draining=False)])
+    if not any(member.draining for member in await ledger.members.all()):
+        raise BugShows

@@ -286,14 +286,23 @@ async def test_a_merge_is_no_earlier_version_of_what_is_filtered_from_its_grown_
     assert await ledger.cohorts.filtered_earlier("ann", new.id) == [(old, True)] * is_offered
 
 
+@pytest.mark.parametrize("has_a_view", [False, True])
 @pytest.mark.parametrize("lost", [0, 1])
-async def test_the_chunks_of_a_version_whose_row_was_lost_stay_until_its_heir_goes(desk, ledger, lost):
-    """N2918."""
+async def test_the_chunks_of_a_version_whose_row_was_lost_stay_until_its_heir_goes(
+    desk, ledger, lost, has_a_view
+):
+    """N2918. A view knows its parent's digest, but not that the parent has an heir."""
     made = await versions(desk, 3)
+    if has_a_view:
+        desk.server.sql(f"""INSERT INTO cohorts (id, user_name, state, samples, markers, size_bytes, facts)
+            SELECT 'view', 'ann', 'ready', 1, 40, 0,
+                json_build_object('view', json_build_object('parent', facts))
+            FROM cohorts WHERE id = '{made[lost].id}'""")
     desk.server.sql(f"DELETE FROM cohorts WHERE id = '{made[lost].id}'")
     with connect.short_connection(desk.server.config) as connection:
         reconciling.keep_shared_chunks(connection)
         assert reconciling.unknown(connection, [f"cohorts/{made[lost].id}"]) == []
+    desk.server.sql("DELETE FROM cohorts WHERE id = 'view'")
     await ledger.garbage.collect()
     assert await collected(desk) == set() and await meaning(ledger, "york") == made[2]
     for version in made[2], made[1 - lost]:

@@ -72,8 +72,9 @@ WITH readers AS (SELECT user_name, lineage, coalesce(facts -> 'view' -> 'parent'
     FROM readers, json_array_elements(facts -> 'earlier') AS version)
 INSERT INTO cohorts (id, user_name, state, samples, markers, size_bytes, chunk_bytes, facts, lineage)
 SELECT facts ->> 'id', user_name, 'deleted', (facts ->> 'samples')::int, (facts ->> 'markers')::int, 0, 0,
-    facts, lineage
-FROM needed WHERE NOT EXISTS (SELECT FROM cohorts WHERE id = needed.facts ->> 'id') ON CONFLICT DO NOTHING
+    facts, max(lineage) OVER (PARTITION BY facts ->> 'id')
+FROM needed WHERE NOT EXISTS (SELECT FROM cohorts WHERE id = needed.facts ->> 'id')
+ORDER BY facts ->> 'digest' DESC ON CONFLICT DO NOTHING
 """
 _KEEP_OWNERS = """INSERT INTO users (name, admin) SELECT user_name, false
 FROM (SELECT user_name FROM cohorts UNION SELECT user_name FROM jobs) AS owners ON CONFLICT DO NOTHING"""
