@@ -7,6 +7,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
+| R2923 | [Under very heavy traffic, a search for blank blocks takes minutes](R2923-a-search-for-blanks-is-slow-under-traffic.md) | the suite |
 | N2922 | [A drained worker gets work again as soon as its node restarts](N2922-a-restart-ends-a-draining.md) | a testing model |
 | R3072 | [A PCA may fail on a disk that is full only for a while, and its shares may fill a disk](R3072-a-pca-and-full-disks.md) | a reviewing model |
 | N2921 | [After damage was accepted, a lost cohort's result has row numbers for its sample IDs](N2921-a-lost-cohorts-result-has-row-numbers.md) | a testing model |

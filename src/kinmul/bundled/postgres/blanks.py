@@ -29,7 +29,11 @@ def lost(server: Server, tables: Sequence[Sequence[str]]) -> set[tuple[str, int]
         searches[heap] = functools.partial(_lost_rows, server.data / heap, server.data / indexes[0])
     while suspects := {file for file, _ in _absent(searches)}:
         searches, checkpoint = {file: searches[file] for file in suspects}, server.last_checkpoint()
-        found = _absent(searches) - wal.changed_blocks(server, suspects, checkpoint)
+        found = _absent(searches)
+        for changed in wal.changed_blocks(server, suspects, checkpoint):
+            found.discard(changed)
+            if not found:  # the rest of a busy ledger's log can take minutes to read
+                return set()
         dropped = {file for file in {file for file, _ in found} if wal.is_dropped(server, file, checkpoint)}
         if server.last_checkpoint() == checkpoint:
             return {(file, block) for file, block in found if file not in dropped}

@@ -12,16 +12,14 @@ from kinmul.supervision.children import NodeFailed
 SEGMENT_BYTES = 16 << 20
 
 
-def changed_blocks(server: Server, files: Collection[str], since: Checkpoint) -> set[tuple[str, int]]:
-    """The blocks of these files that have changed, on any timeline. Recovery would write each anew."""
+def changed_blocks(server: Server, files: Collection[str], since: Checkpoint) -> Iterator[tuple[str, int]]:
+    """Yields the blocks of these files that have changed, on any timeline. Recovery would write each anew."""
     # The log has the numbers of those two tablespaces.
     by_relation = {file.replace("base", "1663").replace("global", "1664/0"): file for file in files}
-    return {
-        (by_relation[relation], int(block))
-        for record in _records(server, since)
-        for relation, block in re.findall(r"rel ([\d/]+) blk (\d+)", record)
-        if relation in by_relation
-    }
+    for record in _records(server, since):
+        for relation, block in re.findall(r"rel ([\d/]+) blk (\d+)", record):
+            if relation in by_relation:
+                yield by_relation[relation], int(block)
 
 
 def is_dropped(server: Server, file: str, since: Checkpoint) -> bool:
