@@ -1,34 +1,34 @@
 """Functions that upload, submit and wait in one call. Their options are those of the commands."""
 
 import os
+from collections.abc import Mapping
 from pathlib import Path
-from typing import Literal, Unpack, cast, overload
+from typing import Any, Literal, Unpack, cast, overload
 
 from kinmul.analyses.grm import Method
-from kinmul.analyses.sampling import Screen
 from kinmul.client.cohorts.inputs import Input
 from kinmul.client.connection import Client, connect
 from kinmul.client.export.destinations import check_apart
 from kinmul.client.export.kin0 import check_unrelated
 from kinmul.client.job import AnyMatrix, Job
+from kinmul.client.keywords import JobOptions, ScreenedOptions
 from kinmul.client.marker_files import ByMarker, MarkerOptions
 from kinmul.client.pc_relate import Adjusting, Pcs, request_matrix, request_pairs
 from kinmul.client.pca import Training
-from kinmul.client.requests import (
-    Computing,
-    Monitor,
-    request_above,
-    request_table,
-)
+from kinmul.client.requests import Computing, Monitor, request_above, request_table
 from kinmul.client.results.grm import RelationshipMatrix, SparseRelationshipMatrix
 from kinmul.client.results.grm_between import CrossMatrix, SparseCrossMatrix
 from kinmul.client.results.grm_groups import RelationshipMatrices
 from kinmul.client.results.pairs import Pairs, read_preferred
 from kinmul.client.results.sparse import SparseTable
 from kinmul.client.results.table import Table
-from kinmul.data.cohorts.reading import Missing, Names, Reading, ReadingOptions, with_options
+from kinmul.data.cohorts.reading import OPTIONS, Missing, Names, Reading, with_options
 from kinmul.errors import Refused
-from kinmul.planning.plan import Scheme
+
+
+class _TableOptions(ScreenedOptions, total=False):
+    missing: Missing | None
+    autosomes: bool
 
 
 @overload
@@ -38,19 +38,8 @@ def multiply(
     client: Client | None = None,
     *,
     above: None = None,
-    missing: Missing | None = None,
-    align: bool = False,
-    autosomes: bool = False,
-    p: int | None = None,
-    q: int | None = None,
-    workers: int | None = None,
-    scheme: Scheme = "polynomial",
-    reuse: bool = True,
-    screen: Screen = "auto",
-    **options: Unpack[ReadingOptions],
+    **options: Unpack[_TableOptions],
 ) -> Table: ...
-
-
 @overload
 def multiply(
     a: Input,
@@ -58,16 +47,7 @@ def multiply(
     client: Client | None = None,
     *,
     above: float,
-    missing: Missing | None = None,
-    align: bool = False,
-    autosomes: bool = False,
-    p: int | None = None,
-    q: int | None = None,
-    workers: int | None = None,
-    scheme: Scheme = "polynomial",
-    reuse: bool = True,
-    screen: Screen = "auto",
-    **options: Unpack[ReadingOptions],
+    **options: Unpack[_TableOptions],
 ) -> SparseTable: ...
 
 
@@ -78,16 +58,7 @@ def multiply(
     client: Client | None = None,
     *,
     above: float | None = None,
-    missing: Missing | None = None,
-    align: bool = False,
-    autosomes: bool = False,
-    p: int | None = None,
-    q: int | None = None,
-    workers: int | None = None,
-    scheme: Scheme = "polynomial",
-    reuse: bool = True,
-    screen: Screen = "auto",
-    **options: Unpack[ReadingOptions],
+    **options: Unpack[_TableOptions],
 ) -> Table | SparseTable:
     """The exact table A·Bᵀ, once it is checked and readable.
 
@@ -97,21 +68,24 @@ def multiply(
         b: The second cohort. Without it, the table is A·Aᵀ.
         client: By default `kinmul.connect()`.
         above: Keeps only the entries greater than this, so that the whole table is never stored.
-        p: The number of blocks into which the code cuts A. By default the planner chooses.
-        q: The number of blocks into which the code cuts B.
-        workers: The number of workers, of which any p·q suffice.
-        scheme: "uncoded" and "replicated" are the baselines without a code.
-        reuse: False computes afresh although the same result is stored.
-        screen: "full" rules out pairs by all markers. "sampled" uses a random sample of them, which loses a
-            pair with a chance of at most 2⁻⁹⁰. "auto" takes the quicker way.
     """
-    reading = Reading(missing=missing or Reading.missing, align=align, autosomes=autosomes, **options)
-    computing = Computing(p=p, q=q, workers=workers, scheme=scheme, reuse=reuse, screen=screen)
-    asked = client or connect(), a, b, reading, computing, Monitor()
+    asked = client or connect(), a, b, *_divided(options), Monitor()
     request = request_table(*asked) if above is None else request_above(*asked, threshold=above)
     return request.submit().result()
 
 
+class _PairOptions(ScreenedOptions, total=False):
+    """The keywords of `kinship` that do not decide what it returns."""
+
+    method: Literal["king", "pc-relate"]
+    pcs: Pcs | None
+    train: Training | None
+    unrelated: str | os.PathLike[str] | None
+    prefer: Names | None
+    new: bool
+    all_chromosomes: bool
+
+
 @overload
 def kinship(
     a: Input,
@@ -120,25 +94,9 @@ def kinship(
     missing: Missing | None = None,
     client: Client | None = None,
     *,
-    method: Literal["king", "pc-relate"] = "king",
-    pcs: Pcs | None = None,
-    train: Training | None = None,
-    unrelated: str | os.PathLike[str] | None = None,
-    prefer: Names | None = None,
-    new: bool = False,
-    align: bool = False,
-    all_chromosomes: bool = False,
-    p: int | None = None,
-    q: int | None = None,
-    workers: int | None = None,
-    scheme: Scheme = "polynomial",
-    reuse: bool = True,
-    screen: Screen = "auto",
     detach: Literal[False] = False,
-    **options: Unpack[ReadingOptions],
+    **options: Unpack[_PairOptions],
 ) -> Pairs: ...
-
-
 @overload
 def kinship(
     a: Input,
@@ -147,22 +105,8 @@ def kinship(
     missing: Missing | None = None,
     client: Client | None = None,
     *,
-    method: Literal["king", "pc-relate"] = "king",
-    pcs: Pcs | None = None,
-    train: Training | None = None,
-    unrelated: str | os.PathLike[str] | None = None,
-    prefer: Names | None = None,
-    new: bool = False,
-    align: bool = False,
-    all_chromosomes: bool = False,
-    p: int | None = None,
-    q: int | None = None,
-    workers: int | None = None,
-    scheme: Scheme = "polynomial",
-    reuse: bool = True,
-    screen: Screen = "auto",
     detach: Literal[True],
-    **options: Unpack[ReadingOptions],
+    **options: Unpack[_PairOptions],
 ) -> Job[Pairs]: ...
 
 
@@ -180,16 +124,9 @@ def kinship(
     unrelated: str | os.PathLike[str] | None = None,
     prefer: Names | None = None,
     new: bool = False,
-    align: bool = False,
     all_chromosomes: bool = False,
-    p: int | None = None,
-    q: int | None = None,
-    workers: int | None = None,
-    scheme: Scheme = "polynomial",
-    reuse: bool = True,
-    screen: Screen = "auto",
     detach: bool = False,
-    **options: Unpack[ReadingOptions],
+    **options: Unpack[ScreenedOptions],
 ) -> Pairs | Job[Pairs]:
     """Kinship over the autosomes. `.to_pandas()` gives the columns of a .kin0 file.
 
@@ -208,23 +145,15 @@ def kinship(
         prefer: Samples that this set keeps if it can, such as an earlier release's, as `keep` takes them.
         new: Lists only the pairs with a sample of a stored cohort's latest batch.
         all_chromosomes: Counts X, Y and MT too, which are otherwise left out.
-        p: The number of blocks into which the code cuts A. By default the planner chooses.
-        q: The number of blocks into which the code cuts B.
-        workers: The number of workers, of which any p·q suffice.
-        scheme: "uncoded" and "replicated" are the baselines without a code.
-        reuse: False computes afresh although the same result is stored.
-        screen: "full" rules out pairs by all markers. "sampled" uses a random sample of them, which loses a
-            pair with a chance of at most 2⁻⁹⁰. "auto" takes the quicker way.
         detach: Returns the job once it is accepted, and does not wait for its `result()`.
     """
-    reading = Reading(missing=missing or Reading.missing, align=align, **options)
+    reading, computing = _divided({**options, "missing": missing})
     preferred = read_preferred(prefer, unrelated=bool(unrelated), new=new)
     if unrelated and detach:
         raise Refused("bad-input", "unrelated does not go with detach; call the result's `save_unrelated`")
     if unrelated:
         check_unrelated(Path(unrelated), one_cohort=b is None)
         check_apart([Path(unrelated)], [a, pcs, train, *reading.list_files])
-    computing = Computing(p=p, q=q, workers=workers, scheme=scheme, reuse=reuse, screen=screen)
     request = request_pairs(
         client or connect(),
         a,
@@ -245,7 +174,7 @@ def kinship(
     return pairs
 
 
-class _MatrixOptions(ReadingOptions, total=False):
+class _MatrixOptions(JobOptions, total=False):
     """The keywords of `grm` that do not decide what it returns."""
 
     method: Method | Literal["pc-relate"]
@@ -254,13 +183,7 @@ class _MatrixOptions(ReadingOptions, total=False):
     read_freq: ByMarker | None
     weights: ByMarker | None
     missing: Missing | None
-    align: bool
     all_chromosomes: bool
-    p: int | None
-    q: int | None
-    workers: int | None
-    scheme: Scheme
-    reuse: bool
 
 
 @overload
@@ -338,15 +261,9 @@ def grm(
     loco: bool = False,
     partition: ByMarker | None = None,
     missing: Missing | None = None,
-    align: bool = False,
     all_chromosomes: bool = False,
-    p: int | None = None,
-    q: int | None = None,
-    workers: int | None = None,
-    scheme: Scheme = "polynomial",
-    reuse: bool = True,
     detach: bool = False,
-    **options: Unpack[ReadingOptions],
+    **options: Unpack[JobOptions],
 ) -> AnyMatrix | Job[AnyMatrix]:
     """The genomic relationship matrix over the autosomes, of one cohort or between two.
 
@@ -372,17 +289,11 @@ def grm(
         loco: Gives a matrix without each chromosome, or without each group, by names such as "not7".
         partition: Gives a matrix for each group of markers. It names the groups in the same forms.
         all_chromosomes: Counts X, Y and MT too, which are otherwise left out.
-        p: The number of blocks into which the code cuts the rows. By default the planner chooses.
-        q: The number of blocks into which the code cuts the columns.
-        workers: The number of workers, of which any p·q suffice.
-        scheme: "uncoded" and "replicated" are the baselines without a code.
-        reuse: False computes afresh although the same result is stored.
         detach: Returns the job once it is accepted, and does not wait for its `result()`.
     """
     if isinstance(b, Client):
         b, client = None, b
-    reading = Reading(missing=missing or Reading.missing, align=align, **options)
-    computing = Computing(p=p, q=q, workers=workers, scheme=scheme, reuse=reuse)
+    reading, computing = _divided({**options, "missing": missing})
     request = request_matrix(
         client or connect(),
         a,
@@ -396,3 +307,10 @@ def grm(
         markers=MarkerOptions(read_freq, weights, partition, by_chr=by_chr, loco=loco),
     )
     return request.submit() if detach else request.submit().result()
+
+
+def _divided(options: Mapping[str, Any]) -> tuple[Reading, Computing]:
+    """Divides the keywords into those of what is read, and those of how it is computed."""
+    of_reading = {name: value for name, value in options.items() if name in OPTIONS and value is not None}
+    of_computing = {name: value for name, value in options.items() if name not in OPTIONS}
+    return Reading(**of_reading), Computing(**of_computing)

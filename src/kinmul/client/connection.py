@@ -9,8 +9,6 @@ from functools import partial
 from typing import Literal, Self, Unpack, cast
 
 from kinmul.analyses.above import least_above
-from kinmul.analyses.sampling import Screen
-from kinmul.arithmetic.coding.code import Basis
 from kinmul.builds import EARLIEST_SOUND, is_outdated
 from kinmul.client.cohorts.appending import append
 from kinmul.client.cohorts.cohort import Cohort, comparing_alleles_s, paired_by_position
@@ -19,6 +17,7 @@ from kinmul.client.cohorts.inputs import Input
 from kinmul.client.cohorts.merging import merge
 from kinmul.client.cohorts.upload import upload
 from kinmul.client.job import Job
+from kinmul.client.keywords import AboveOptions, KinshipOptions, SubmitOptions
 from kinmul.client.results.pairs import Pairs
 from kinmul.client.results.sparse import SparseTable
 from kinmul.client.results.table import Table
@@ -36,7 +35,6 @@ from kinmul.data.cohorts.name_lists import mostly_not_found, read_lists
 from kinmul.data.cohorts.reading import Missing, Reading, ReadingOptions, with_options
 from kinmul.data.cohorts.sources import Genotypes, read_source
 from kinmul.errors import KinmulError, Refused, Unavailable
-from kinmul.planning.plan import Scheme
 from kinmul.protocol import models
 
 DAY_S = 86400
@@ -158,65 +156,20 @@ class Client:
             self._service, merge(self._service, a, b, reading, name=name, progress=progress, note=warn)
         )
 
-    def submit(
-        self,
-        a: Named,
-        b: Named | None = None,
-        *,
-        key: str | None = None,
-        missing: Missing = "refuse",
-        p: int | None = None,
-        q: int | None = None,
-        workers: int | None = None,
-        scheme: Scheme = "polynomial",
-        reuse: bool = True,
-        split_both: bool = False,
-        basis: Basis | None = None,
-        prime_bits: int | None = None,
-    ) -> Job[Table]:
+    @with_options
+    def submit(self, a: Named, b: Named | None = None, **options: Unpack[SubmitOptions]) -> Job[Table]:
         """Starts the product A·Bᵀ, and returns once the job is durably accepted.
 
         Args:
             a: A stored cohort, its ID or its name.
             b: The second cohort. Without it, the table is A·Aᵀ.
-            key: The same key gives the same job, so a script that is run again starts no second one.
-            missing: "pairwise" counts over the markers called in both samples. Otherwise a cohort with
-                missing calls is refused.
-            p: The number of blocks into which the code cuts A. By default the planner chooses.
-            q: The number of blocks into which the code cuts B.
-            workers: The number of workers, of which any p·q suffice.
-            scheme: "uncoded" and "replicated" are the baselines without a code.
-            reuse: False computes afresh although the same result is stored.
-            split_both: Allows only codes with p ≥ 2 and q ≥ 2.
-            basis: The code's polynomial basis, for experiments.
-            prime_bits: The size of the code's primes, for experiments.
         """
-        request = _submission(
-            a,
-            b,
-            key=key,
-            missing=missing,
-            p=p,
-            q=q,
-            workers=workers,
-            scheme=scheme,
-            reuse=reuse,
-            split_both=split_both,
-            basis=basis,
-            prime_bits=prime_bits,
-        )
+        request = _submission(a, b, **options)
         return cast(Job[Table], self._submit_named(request, a, b))
 
+    @with_options
     def above(
-        self,
-        a: Named,
-        b: Named | None = None,
-        *,
-        threshold: float,
-        key: str | None = None,
-        missing: Missing = "refuse",
-        reuse: bool = True,
-        screen: Screen = "auto",
+        self, a: Named, b: Named | None = None, *, threshold: float, **options: Unpack[AboveOptions]
     ) -> Job[SparseTable]:
         """Starts a job that keeps only the large entries of A·Bᵀ, so that the whole table is never stored.
 
@@ -224,25 +177,11 @@ class Client:
             a: A stored cohort, its ID or its name.
             b: The second cohort. Without it, the table is A·Aᵀ.
             threshold: Only entries greater than this are kept.
-            key: The same key gives the same job, so a script that is run again starts no second one.
-            missing: "pairwise" counts over the markers called in both samples. Otherwise a cohort with
-                missing calls is refused.
-            reuse: False computes afresh although the same result is stored.
-            screen: "full" rules out pairs by all markers. "sampled" uses a random sample of them, which loses
-                a pair with a chance of at most 2⁻⁹⁰. "auto" takes the quicker way.
         """
-        request = _submission(
-            a,
-            b,
-            reducer="above",
-            minimum=least_above(threshold),
-            key=key,
-            missing=missing,
-            reuse=reuse,
-            screen=screen,
-        )
+        request = _submission(a, b, reducer="above", minimum=least_above(threshold), **options)
         return cast(Job[SparseTable], self._submit_named(request, a, b))
 
+    @with_options
     def kinship(
         self,
         a: Named,
@@ -250,17 +189,7 @@ class Client:
         *,
         min: float | None = None,
         all_chromosomes: bool = False,
-        key: str | None = None,
-        missing: Missing = "refuse",
-        p: int | None = None,
-        q: int | None = None,
-        workers: int | None = None,
-        scheme: Scheme = "polynomial",
-        reuse: bool = True,
-        screen: Screen = "auto",
-        split_both: bool = False,
-        basis: Basis | None = None,
-        prime_bits: int | None = None,
+        **options: Unpack[KinshipOptions],
     ) -> Job[Pairs]:
         """Starts a job for KING-robust kinship, and returns once it is durably accepted.
 
@@ -269,40 +198,13 @@ class Client:
             b: The second cohort. With it, the pairs are those between A and B, and otherwise those within A.
             min: Keeps only the pairs of at least this kinship. 0.0442 reaches the third degree.
             all_chromosomes: Accepts cohorts with markers on X, Y or MT, and counts those markers.
-            key: The same key gives the same job, so a script that is run again starts no second one.
-            missing: "pairwise" counts over the markers called in both samples. Otherwise a cohort with
-                missing calls is refused.
-            p: The number of blocks into which the code cuts A. By default the planner chooses.
-            q: The number of blocks into which the code cuts B.
-            workers: The number of workers, of which any p·q suffice.
-            scheme: "uncoded" and "replicated" are the baselines without a code.
-            reuse: False computes afresh although the same result is stored.
-            screen: "full" rules out pairs by all markers. "sampled" uses a random sample of them, which loses
-                a pair with a chance of at most 2⁻⁹⁰. "auto" takes the quicker way.
-            split_both: Allows only codes with p ≥ 2 and q ≥ 2.
-            basis: The code's polynomial basis, for experiments.
-            prime_bits: The size of the code's primes, for experiments.
         """
         request = _submission(
-            a,
-            b,
-            reducer="kinship",
-            minimum=min,
-            all_chromosomes=all_chromosomes,
-            key=key,
-            missing=missing,
-            p=p,
-            q=q,
-            workers=workers,
-            scheme=scheme,
-            reuse=reuse,
-            screen=screen,
-            split_both=split_both,
-            basis=basis,
-            prime_bits=prime_bits,
+            a, b, reducer="kinship", minimum=min, all_chromosomes=all_chromosomes, **options
         )
         return cast(Job[Pairs], self._submit_named(request, a, b))
 
+    @with_options
     def dry_run(
         self,
         a: Named,
@@ -311,19 +213,11 @@ class Client:
         reducer: Literal["table", "kinship"] = "table",
         min: float | None = None,
         all_chromosomes: bool = False,
-        key: str | None = None,
-        missing: Missing = "refuse",
-        p: int | None = None,
-        q: int | None = None,
-        workers: int | None = None,
-        scheme: Scheme = "polynomial",
-        reuse: bool = True,
-        screen: Screen = "auto",
-        split_both: bool = False,
-        basis: Basis | None = None,
-        prime_bits: int | None = None,
+        **options: Unpack[KinshipOptions],
     ) -> models.DryRun:
         """The plan and the expected cost of a job, without starting it.
+
+        `key` has no effect. It is accepted so that the arguments of `submit` can be passed unchanged.
 
         Args:
             a: A stored cohort, its ID or its name.
@@ -331,38 +225,8 @@ class Client:
             reducer: "table" plans what `submit` would do, and "kinship" what `kinship` would do.
             min: For kinship, keeps only the pairs of at least this kinship.
             all_chromosomes: For kinship, accepts cohorts with markers on X, Y or MT.
-            key: Has no effect. It is accepted so that the arguments of `submit` can be passed unchanged.
-            missing: "pairwise" counts over the markers called in both samples. Otherwise a cohort with
-                missing calls is refused.
-            p: The number of blocks into which the code cuts A. By default the planner chooses.
-            q: The number of blocks into which the code cuts B.
-            workers: The number of workers, of which any p·q suffice.
-            scheme: "uncoded" and "replicated" are the baselines without a code.
-            reuse: False computes afresh although the same result is stored.
-            screen: "full" rules out pairs by all markers. "sampled" uses a random sample of them, which loses
-                a pair with a chance of at most 2⁻⁹⁰. "auto" takes the quicker way.
-            split_both: Allows only codes with p ≥ 2 and q ≥ 2.
-            basis: The code's polynomial basis, for experiments.
-            prime_bits: The size of the code's primes, for experiments.
         """
-        request = _submission(
-            a,
-            b,
-            reducer=reducer,
-            minimum=min,
-            all_chromosomes=all_chromosomes,
-            key=key,
-            missing=missing,
-            p=p,
-            q=q,
-            workers=workers,
-            scheme=scheme,
-            reuse=reuse,
-            screen=screen,
-            split_both=split_both,
-            basis=basis,
-            prime_bits=prime_bits,
-        )
+        request = _submission(a, b, reducer=reducer, minimum=min, all_chromosomes=all_chromosomes, **options)
         return self.dry_run_request(request)
 
     def submit_request(self, submission: models.Submission, work_s: float = 0) -> Job:
@@ -407,7 +271,7 @@ class Client:
             with suppress(Refused):  # the submission may still be the retry of a job that was accepted
                 sides = [(side if isinstance(side, Cohort) else self.cohort(side)).info for side in (a, b)]
                 if note := paired_by_position(*sides):
-                    warnings.warn(note, stacklevel=3)
+                    warnings.warn(note, stacklevel=4)
                 work_s = comparing_alleles_s(sides)
         return self.submit_request(submission, work_s)
 

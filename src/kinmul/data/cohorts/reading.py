@@ -12,7 +12,7 @@ from collections.abc import Callable, Collection
 from dataclasses import dataclass, field, fields, replace
 from functools import wraps
 from numbers import Integral, Real
-from typing import Literal, ParamSpec, TypedDict, TypeVar, get_args
+from typing import Annotated, Literal, NamedTuple, ParamSpec, TypedDict, TypeVar, get_args, get_origin
 
 from kinmul.data.cohorts.absent_steps import MEAN_ZEROS
 from kinmul.data.formats.arrays import MinusOne
@@ -237,17 +237,25 @@ class ReadingOptions(Filters, total=False):
     allow_absent_chunks: bool
 
 
+class Keyword(NamedTuple):
+    """Annotates a keyword that is no option of `Reading`, for `with_options`."""
+
+    default: object
+    description: str
+
+
 def with_options(function: Callable[P, T]) -> Callable[P, T]:
     """Spells out a function's `**options: Unpack[...]` in its signature, and accepts no other keywords.
 
-    It also describes each option of `Reading` that the function takes, at the end of its "Args:".
+    It also describes those, and each option of `Reading` that the function takes, at the end of its "Args:".
     """
     signature = inspect.signature(function)
     *named, rest = signature.parameters.values()
-    named += [
-        inspect.Parameter(name, rest.KEYWORD_ONLY, default=OPTIONS[name].default, annotation=kind)
-        for name, kind in get_args(rest.annotation)[0].__annotations__.items()
-    ]
+    known = {name: Keyword(each.default, each.metadata["description"]) for name, each in OPTIONS.items()}
+    for name, kind in get_args(rest.annotation)[0].__annotations__.items():
+        if get_origin(kind) is Annotated:
+            kind, known[name] = get_args(kind)
+        named.append(inspect.Parameter(name, rest.KEYWORD_ONLY, default=known[name].default, annotation=kind))
     signature = signature.replace(parameters=named)
 
     @wraps(function)
@@ -256,9 +264,7 @@ def with_options(function: Callable[P, T]) -> Callable[P, T]:
             raise TypeError(f"{function.__name__}() got an unexpected keyword argument {min(unknown)!r}")
         return function(*arguments, **keywords)
 
-    described = (
-        f"{name}: {OPTIONS[name].metadata['description']}" for name in signature.parameters if name in OPTIONS
-    )
+    described = (f"{name}: {known[name].description}" for name in signature.parameters if name in known)
     checked.__doc__ = "\n".join(
         [inspect.getdoc(function) or "", textwrap.indent("\n".join(described), "    ")]
     )
