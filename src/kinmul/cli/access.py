@@ -9,7 +9,7 @@ from typing import Annotated
 import typer
 
 from kinmul.cli import options
-from kinmul.cli.display import confirm, print_json, print_rows, remark
+from kinmul.cli.display import confirm, print_json, print_list, print_rows, remark
 from kinmul.client import facts
 from kinmul.client.cohorts.cohort import Cohort
 from kinmul.client.connection import Client, connect
@@ -136,7 +136,7 @@ def add(group: Group, members: Members, json: options.Json = False) -> None:
     They get no result of a cohort that was closed to the group before.
     """
     client = connect()
-    group = group if ":" in group else f"{client.me().name}:{group}"
+    group = client._full_name(group)
     had = {each.name: each.members for each in client.groups()}.get(group)
     try:
         _all_or_none(
@@ -205,10 +205,7 @@ def audit(
     entries = client.audit_log(
         what, actor=actor, limit=limit, before=before, everyone=everyone, all_versions=is_a_name
     )
-    if json:
-        print_json(entries)
-    else:
-        print_rows([("ENTRY", "TIME", "WHO", "DID", "TO", "OWNER", "DETAIL"), *map(_audit_row, entries)])
+    print_list(entries, ("ENTRY", "TIME", "WHO", "DID", "TO", "OWNER", "DETAIL"), _audit_row, json)
 
 
 def _audit_row(entry: models.AuditEntry) -> tuple[object, ...]:

@@ -5,7 +5,7 @@ from typing import Annotated
 import typer
 
 from kinmul.cli import options
-from kinmul.cli.display import confirm, print_json, print_rows, remark
+from kinmul.cli.display import confirm, print_json, print_list, print_rows, remark
 from kinmul.client import facts
 from kinmul.client.connection import connect
 from kinmul.errors import Refused
@@ -63,10 +63,7 @@ def _show_token(issued: models.Token, json: bool) -> None:
 def list_users(json: options.Json = False) -> None:
     """List the users, and what they store."""
     users = connect().users()
-    if json:
-        print_json(users)
-    else:
-        print_rows([("USER", "ROLE", "TOKEN", "STORED", "QUOTA"), *map(_user_row, users)])
+    print_list(users, ("USER", "ROLE", "TOKEN", "STORED", "QUOTA"), _user_row, json)
 
 
 def _user_row(user: models.UserInfo) -> tuple[object, ...]:
@@ -101,10 +98,7 @@ def usage(
 def data(name: Name, json: options.Json = False) -> None:
     """List a user's cohorts and jobs, without access to their contents."""
     items = connect().user_data(name)
-    if json:
-        print_json(items)
-    else:
-        print_rows([("ID", "KIND", "NAME", "SIZE", "SHARED", "CREATED"), *map(_item_row, items)])
+    print_list(items, ("ID", "KIND", "NAME", "SIZE", "SHARED", "CREATED"), _item_row, json)
 
 
 def _item_row(item: models.StoredItem) -> tuple[object, ...]:
@@ -144,13 +138,8 @@ def revoke(name: Name, json: options.Json = False) -> None:
 def list_workers(context: typer.Context, json: options.Json = False) -> None:
     if context.invoked_subcommand is not None:
         return
-    pool = connect().workers()
-    if json:
-        print_json(pool)
-    else:
-        power = "CORES", "G MULTIPLY-ADDS/S", "KERNEL"
-        heading = ("WORKER", "MACHINE", "STATE", *power, "BACKLOG", "RACK", "NOTE")
-        print_rows([heading, *map(_worker_row, pool)])
+    heading = "WORKER", "MACHINE", "STATE", "CORES", "G MULTIPLY-ADDS/S", "KERNEL", "BACKLOG", "RACK", "NOTE"
+    print_list(connect().workers(), heading, _worker_row, json)
 
 
 def _worker_row(worker: models.WorkerInfo) -> tuple[object, ...]:

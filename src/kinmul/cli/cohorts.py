@@ -7,7 +7,7 @@ import typer
 
 from kinmul.cli import options
 from kinmul.cli.arguments import a_and_b
-from kinmul.cli.display import Terminal, bar, print_json, print_rows, remark
+from kinmul.cli.display import Terminal, bar, print_id, print_json, print_rows, remark
 from kinmul.cli.jobs import print_deleted
 from kinmul.client import facts
 from kinmul.client.cohorts import appending, merging
@@ -41,10 +41,7 @@ def upload(
         terminal.note(note)
     with terminal.uploading(source) as progress:
         cohort = client.upload(source, name, shared, progress=progress)
-    if json:
-        print_json(cohort.info)
-    else:
-        print(cohort.id)
+    print_id(cohort.info, json)
 
 
 @cohorts.callback(invoke_without_command=True)
@@ -86,10 +83,7 @@ def append(
         )
     if grown.created_at > before.created_at:
         remark(f"Appended {source.samples:,} samples. Version {grown.version} has {grown.samples:,}.")
-    if json:
-        print_json(grown)
-    else:
-        print(grown.id)
+    print_id(grown, json)
 
 
 @cohorts.command("filter")
@@ -111,10 +105,7 @@ def filter_cohort(
     for note in notes:
         Terminal().note(str(note.message))
     remark(f"Kept {cohort.shape[0]:,} samples and {cohort.shape[1]:,} markers.")
-    if json:
-        print_json(cohort.info)
-    else:
-        print(cohort.id)
+    print_id(cohort.info, json)
 
 
 @cohorts.command()
@@ -138,10 +129,7 @@ def merge(
     for note in notes:
         Terminal().note(note)
     remark(f"Merged {info.samples:,} samples at {info.markers:,} markers.")
-    if json:
-        print_json(info)
-    else:
-        print(info.id)
+    print_id(info, json)
 
 
 @cohorts.command()

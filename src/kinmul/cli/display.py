@@ -5,6 +5,7 @@ import warnings
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
+from typing import TypeVar
 
 import typer
 
@@ -26,9 +27,27 @@ from kinmul.protocol import models
 INTERRUPTED = 130
 PACE_KNOWN_S = 3.0
 
+T = TypeVar("T")
+
+
+def print_id(answer: models.CohortInfo | models.JobInfo, json: bool) -> None:
+    if json:
+        print_json(answer)
+    else:
+        print(answer.id)
+
 
 def print_facts(facts: Mapping[str, str]) -> None:
     print_rows([(f"{name}:", value) for name, value in facts.items()])
+
+
+def print_list(
+    items: list[T], heading: Sequence[str], row: Callable[[T], Sequence[object]], json: bool
+) -> None:
+    if json:
+        print_json(items)
+    else:
+        print_rows([heading, *map(row, items)])
 
 
 def print_rows(rows: Iterable[Sequence[object]]) -> None:

@@ -6,7 +6,16 @@ import typer
 
 from kinmul.cli import options
 from kinmul.cli.arguments import a_and_b
-from kinmul.cli.display import Terminal, confirm, follow, print_facts, print_json, print_rows, remark
+from kinmul.cli.display import (
+    Terminal,
+    confirm,
+    follow,
+    print_facts,
+    print_id,
+    print_json,
+    print_list,
+    remark,
+)
 from kinmul.client import facts
 from kinmul.client.connection import connect
 from kinmul.client.job import Job
@@ -61,10 +70,7 @@ def check_detaching(**given: object) -> None:
 
 def show_detached(job: Job[StoredResult], json: bool) -> None:
     remark(f"See `kinmul status {job.id}`, and `kinmul fetch {job.id} --out FILE`.")
-    if json:
-        print_json(job.info)
-    else:
-        print(job.id)
+    print_id(job.info, json)
 
 
 def show_dry_run(run: models.DryRun, json: bool) -> None:
@@ -120,16 +126,8 @@ def jobs(
         listed = connect().shared_jobs(limit=limit, before=before)
     else:
         listed = connect().jobs(state=state, limit=limit, before=before, everyone=everyone, search=search)
-    found = [job.info for job in listed]
-    if json:
-        print_json(found)
-    else:
-        print_rows(
-            [
-                ("JOB", "USER", "STATE", "KIND", "COHORTS", "SAMPLES", "STRIPES", "ACCEPTED", "NOTE"),
-                *map(_row, found),
-            ]
-        )
+    heading = "JOB", "USER", "STATE", "KIND", "COHORTS", "SAMPLES", "STRIPES", "ACCEPTED", "NOTE"
+    print_list([job.info for job in listed], heading, _row, json)
 
 
 def _row(job: models.JobInfo) -> tuple[object, ...]:
