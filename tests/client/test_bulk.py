@@ -1,6 +1,12 @@
 """The transport for downloads and uploads, against a server that misbehaves."""
 
+import os
+import signal
+import socket
 import ssl
+import struct
+import subprocess
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -8,7 +14,9 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 import httpx
 import pytest
 
+from kinmul.client.transport import native
 from kinmul.client.transport.bulk import BulkTransport
+from kinmul.client.transport.native import NativeTransport
 from kinmul.client.transport.service import Connections
 from kinmul.client.transport.transfer import Transfer
 from kinmul.net import certificates
@@ -23,6 +31,7 @@ def server(request, tmp_path):
 
         def do_GET(self):
             server.peers.append(self.client_address)
+            server.is_native.append("Accept-Encoding" not in self.headers)
             self.send_response(200)
             self.send_header("Content-Length", str(len(BODY) + (self.path == "/short")))
             if self.path == "/closing":
@@ -32,6 +41,11 @@ def server(request, tmp_path):
             self.wfile.write(BODY[:50_000])
             if self.path == "/stalling":
                 server.goes_on.wait(60)
+            if self.path.startswith("/reset"):
+                server.goes_on.wait(60)
+                self.connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+                self.rfile.close()
+                self.connection.close()
             self.wfile.write(BODY[50_000:])
 
         def do_PUT(self):
@@ -47,11 +61,13 @@ def server(request, tmp_path):
     with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
         server.peers, server.url = [], f"{request.param}://127.0.0.1:{server.server_port}"
         tls, server.goes_on = certificates.new_authority("test", ["127.0.0.1"]), threading.Event()
-        server.trust = ssl.create_default_context(cadata=tls.authority)
+        server.trust, server.is_native = ssl.create_default_context(cadata=tls.authority), []
+        (tmp_path / "authority.pem").write_text(tls.authority)
         if request.param == "https":
             (own := tmp_path / "own.pem").write_text(tls.certificate + tls.key)
-            (context := ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)).load_cert_chain(own)
-            server.socket = context.wrap_socket(server.socket, server_side=True)
+            server.context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+            server.context.load_cert_chain(own)
+            server.socket = server.context.wrap_socket(server.socket, server_side=True)
         server.handle_error = lambda *_: None
         threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
         yield server
@@ -59,9 +75,10 @@ def server(request, tmp_path):
         server.shutdown()
 
 
-@pytest.fixture
-def http(server):
-    with httpx.Client(transport=BulkTransport(server.trust), base_url=server.url) as client:
+@pytest.fixture(params=[BulkTransport, NativeTransport])
+def http(request, server, monkeypatch):
+    monkeypatch.setattr(native, "LONG_BYTES", 0)
+    with httpx.Client(transport=request.param(server.trust), base_url=server.url) as client:
         yield client
 
 
@@ -135,3 +152,110 @@ def test_a_users_proxy_is_not_passed_by(server, monkeypatch):
     connections = Connections(ssl.create_default_context())
     assert connections.trusting("").get("http://127.0.0.1:9/").content == BODY
     connections.close()
+
+
+over_tls = pytest.mark.parametrize("server", ["https"], indirect=True)
+READER = """
+import os, sys, httpx
+from kinmul.client.transport import native, service
+
+def connect():
+    return service.ServiceConnection(url, "token", ca=os.environ.get("KINMUL_CA"), timeout_s=30)
+
+def read(connection, times):
+    for _ in range(times):
+        assert connection.connections.trusting("").get(url).content == bytes(range(256)) * 10_000
+
+url, native.LONG_BYTES = sys.argv[1], 4_000_000
+"""
+
+
+def reader(server, tmp_path, program, **variables):
+    """Starts a program on a machine that has no proxies and no authorities but those in `variables`."""
+    plain = {name: value for name, value in os.environ.items() if not name.lower().endswith("_proxy")}
+    absent = dict.fromkeys(("SSL_CERT_FILE", "SSL_CERT_DIR"), str(tmp_path / "absent"))
+    variables = variables or {"KINMUL_CA": str(tmp_path / "authority.pem")}
+    argv = [sys.executable, "-c", READER + program, server.url]
+    return subprocess.Popen(argv, env=plain | absent | variables, stdout=subprocess.PIPE, text=True)
+
+
+@over_tls
+@pytest.mark.parametrize("variable", ["KINMUL_CA", "SSL_CERT_FILE", "SSL_CERT_DIR"])
+def test_only_a_long_download_imports_pyqwest_and_it_has_the_same_authority(server, tmp_path, variable):
+    subprocess.run(["openssl", "rehash", tmp_path], check=True)
+    place = tmp_path if variable == "SSL_CERT_DIR" else tmp_path / "authority.pem"
+    program = "read(own := connect(), 2); assert 'pyqwest' not in sys.modules; read(own, 2)"
+    with reader(server, tmp_path, program, **{variable: str(place)}) as process:
+        assert process.wait(60) == 0
+    assert server.is_native == [False, False, True, True]
+
+
+@over_tls
+def test_a_child_that_is_forked_after_a_long_download_reads_too_and_so_does_its_parent(server, tmp_path):
+    program = """
+read(own := connect(), 3)
+if not os.fork():
+    read(own, 3), read(connect(), 3)
+    sys.exit()
+assert os.wait()[1] == 0
+read(own, 1)
+"""
+    with reader(server, tmp_path, program) as process:
+        assert process.wait(60) == 0
+    assert server.is_native == [False, False, True, *[False] * 6, True]
+
+
+@over_tls
+def test_ctrl_c_ends_a_program_whose_long_downloads_are_under_way(server, tmp_path):
+    program = """
+import signal, threading, time
+signal.signal(signal.SIGINT, signal.default_int_handler)
+read(own := connect(), 3)
+threading.Thread(target=own.connections.trusting("").get, args=[url + "/stalling"], daemon=True).start()
+for _ in range(4):
+    threading.Thread(target=read, args=[own, 10_000], daemon=True).start()
+try:
+    read(own, 3), print(flush=True), time.sleep(60)
+except KeyboardInterrupt:
+    sys.exit(130)
+"""
+    with reader(server, tmp_path, program) as process:
+        process.stdout.readline()
+        process.send_signal(signal.SIGINT)
+        assert process.wait(30) == 130
+
+
+@over_tls
+def test_a_certificate_that_only_python_accepts_serves_a_long_download(server, tmp_path, monkeypatch):
+    """This command makes a certificate that is its own authority, which pyqwest refuses for a server."""
+    monkeypatch.setattr(native, "LONG_BYTES", 0)
+    key_kind = "-newkey ec -pkeyopt ec_paramgen_curve:prime256v1 -nodes"
+    made = f"-x509 {key_kind} -subj /CN=own -addext subjectAltName=IP:127.0.0.1"
+    files = ["-out", own := tmp_path / "self.pem", "-keyout", key := tmp_path / "self.key"]
+    subprocess.run(["openssl", "req", *made.split(), *files], check=True, capture_output=True)
+    server.context.load_cert_chain(own, key)
+    (trust := ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)).load_verify_locations(own)
+    with httpx.Client(transport=NativeTransport(trust)) as client:
+        assert [client.get(server.url).content for _ in range(2)] == [BODY] * 2
+    assert server.is_native == [False, False]
+
+
+@over_tls
+def test_a_long_download_trusts_no_other_authority(server, tmp_path, monkeypatch):
+    monkeypatch.setattr(native, "LONG_BYTES", 0)
+    monkeypatch.setenv("SSL_CERT_FILE", str(tmp_path / "authority.pem"))  # which pyqwest could read by itself
+    other = ssl.create_default_context(cadata=certificates.new_authority("other", ["127.0.0.1"]).authority)
+    for trust in other, ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT):
+        refusal = pytest.raises(httpx.ConnectError, match="CERTIFICATE_VERIFY_FAILED")
+        with httpx.Client(transport=NativeTransport(trust)) as client, refusal:
+            client.get(server.url)
+    assert not server.peers
+
+
+@over_tls
+@pytest.mark.parametrize("http", [NativeTransport], indirect=True)
+def test_a_reset_is_not_taken_for_a_damaged_tile_and_shows_no_signature(server, http):
+    with http.stream("GET", "/reset?signature=secret") as answer, pytest.raises(httpx.ReadError) as raised:
+        for _ in answer.iter_bytes():
+            server.goes_on.set()
+    assert "reset" in str(raised.value) and "secret" not in str(raised.value)

@@ -3,14 +3,12 @@
 httpx's own copies each byte five times while no other thread can run. journal/reading-by-bundles.md has both.
 """
 
-import threading
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
-from socket import socket
-from ssl import SSLContext, SSLEOFError, SSLSocket, SSLWantReadError, SSLWantWriteError
+from ssl import SSLContext, SSLEOFError
 from typing import cast
 
 import httpx
@@ -18,7 +16,6 @@ import httpx
 from kinmul.net.proof import GatewayGuard
 
 READ_BYTES = 1 << 20
-RECORD_BYTES = 1 << 14  # the most that one read of a TLS socket returns
 IDLE_S = 4  # after which a connection is not used again, since something on the way may have dropped it
 
 Idle = list[tuple[HTTPConnection, float]]  # each with the time of its last use
@@ -28,7 +25,7 @@ class BulkTransport(httpx.BaseTransport):
     """For requests that can be repeated, and without a proxy. Any number of threads may use it."""
 
     def __init__(self, trust: SSLContext) -> None:
-        self._trust, self._decrypting, self._is_closed = trust, threading.Lock(), False
+        self._trust, self._is_closed = trust, False
         self._idle: defaultdict[tuple[str, bytes], Idle] = defaultdict(list)
 
     def handle_request(self, request: httpx.Request) -> httpx.Response:
@@ -49,7 +46,7 @@ class BulkTransport(httpx.BaseTransport):
                 connection.close()
 
     def _ask(self, connection: HTTPConnection, request: httpx.Request, idle: Idle) -> httpx.Response:
-        target, link = request.url.raw_path.decode(), connection.sock
+        target = request.url.raw_path.decode()
         try:
             with _closed_on_error(connection):
                 connection.sock.settimeout(request.extensions["timeout"]["read"])
@@ -70,8 +67,8 @@ class BulkTransport(httpx.BaseTransport):
             if self._is_closed:  # a request that nobody waits for may end afterwards
                 self.close()
 
-        parts = _parts(answer, link, self._decrypting)
-        return httpx.Response(answer.status, stream=_Body(connection, answer, parts, keep))
+        length = {"Content-Length": str(answer.length)} if answer.length else {}
+        return httpx.Response(answer.status, headers=length, stream=_Body(connection, answer, keep))
 
     def _connect(self, url: httpx.URL, timeout_s: float) -> HTTPConnection:
         host = url.raw_host.decode()
@@ -108,44 +105,15 @@ def _closed_on_error(connection: HTTPConnection) -> Iterator[None]:
         raise
 
 
-def _parts(answer: HTTPResponse, link: socket, decrypting: threading.Lock) -> Iterator[bytes]:
-    """Yields a body as it arrives.
-
-    Each record of TLS gives up the interpreter's lock, and threads that pass it back and forth so often are
-    three times slower than one. So one thread at a time decrypts all that has arrived for it, and none waits
-    for the network meanwhile. journal/where-the-time-goes.md has the figures.
-    """
-    if not (isinstance(link, SSLSocket) and answer.length):
-        yield from iter(lambda: answer.read1(READ_BYTES), b"")
-        return
-    timeout_s = link.gettimeout()
-    while first := answer.read1(RECORD_BYTES):
-        records = [first]
-        if answer.length:
-            link.settimeout(0)
-            with decrypting, suppress(SSLWantReadError, SSLWantWriteError):
-                while answer.length and records[-1] and len(records) < READ_BYTES // RECORD_BYTES:
-                    records.append(answer.read1(RECORD_BYTES))
-            with suppress(OSError):  # it is closed, if the server has ended the connection
-                link.settimeout(timeout_s)
-        yield b"".join(records)
-
-
 class _Body(httpx.SyncByteStream):
-    def __init__(
-        self,
-        connection: HTTPConnection,
-        answer: HTTPResponse,
-        parts: Iterator[bytes],
-        keep: Callable[[], None],
-    ) -> None:
+    def __init__(self, connection: HTTPConnection, answer: HTTPResponse, keep: Callable[[], None]) -> None:
         """`keep` is called if the connection can serve another request."""
-        self._connection, self._answer, self._parts, self._keep = connection, answer, parts, keep
+        self._connection, self._answer, self._keep = connection, answer, keep
         self._is_whole = False
 
     def __iter__(self) -> Iterator[bytes]:
         try:
-            yield from self._parts
+            yield from iter(lambda: self._answer.read1(READ_BYTES), b"")
         except OSError as error:
             raise httpx.ReadError(str(error)) from error
         except HTTPException as error:

@@ -19,8 +19,8 @@ import httpx
 from pydantic import BaseModel, TypeAdapter, ValidationError
 
 from kinmul.builds import __version__
-from kinmul.client.transport.bulk import BulkTransport
 from kinmul.client.transport.lookout import Lookout
+from kinmul.client.transport.native import NativeTransport
 from kinmul.client.transport.proxies import ByEnvironment
 from kinmul.errors import Refused
 from kinmul.net.policy import Attempt, Busy, Policy, TryAgain, Unreachable
@@ -313,7 +313,7 @@ def _http(trust: ssl.SSLContext) -> httpx.Client:
 def _bulk(trust: ssl.SSLContext) -> httpx.Client:
     if getproxies().keys() & {"http", "https", "all"}:
         return _http(trust)
-    return ChallengingClient(allow_proxy=False, transport=BulkTransport(trust), timeout=SILENCE_S)
+    return ChallengingClient(allow_proxy=False, transport=NativeTransport(trust), timeout=SILENCE_S)
 
 
 class _Trust(ssl.SSLContext):
