@@ -7,11 +7,13 @@ from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 
-from kinmul import disks
-from kinmul.data.chunks import digest
-from kinmul.data.panel import SLAB_BYTES, bad_file
-from kinmul.data.threads import in_order, threads_for
+from blake3 import blake3
 
+from kinmul import disks
+from kinmul.data.panel import bad_file
+from kinmul.data.threads import in_order, reserve, threads_for
+
+_READ_BYTES, _THREADS = 1 << 20, 12
 _CHANGED = "changed while it was being read; try again once nothing writes to it"
 
 
@@ -65,13 +67,19 @@ def _version(path: Path) -> tuple[int, int, int] | None:
 
 
 def _hashes(path: Path) -> list[str]:
+    """Each thread hashes one long part through one buffer, since fresh memory costs as much as hashing."""
+
     def hash_part(start: int) -> str:
+        hasher, buffer = blake3(), reserve(_READ_BYTES).data
         with path.open("rb", buffering=0) as file:
             file.seek(start)
-            return digest(file.read(SLAB_BYTES))
+            while count := file.readinto(buffer[: start + starts.step - file.tell()]):
+                hasher.update(buffer[:count])
+        return hasher.hexdigest()
 
-    starts = range(0, path.stat().st_size, SLAB_BYTES)
-    return list(in_order(hash_part, starts, threads_for(2 * SLAB_BYTES)))
+    size, threads = path.stat().st_size, min(_THREADS, threads_for(_READ_BYTES))
+    starts = range(0, size, max(_READ_BYTES, -(-size // threads)))
+    return list(in_order(hash_part, starts, threads))
 
 
 def _may_have_writers(path: Path) -> bool:
