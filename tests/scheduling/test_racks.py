@@ -6,6 +6,8 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
+from kinmul.analyses.above import AboveReducer
+from kinmul.analyses.sampling import Sampling
 from kinmul.planning import planner
 from kinmul.planning.plan import Request
 from kinmul.scheduling import placement
@@ -44,6 +46,38 @@ def test_every_segment_is_held_in_two_racks(racks, samples, options):
     )
     assert run.run() < math.inf
     assert all(len({rack[name] for name in each.holders}) > 1 for each in run.committed)
+
+
+def on_unequal_racks(small, samples, **options):
+    """Plays a job on twelve machines, of which so many are in one rack, and the rest in another."""
+    workers = [replace(each, rack="ab"[n < 8 * small]) for n, each in enumerate(pool(96, per_machine=8))]
+    run = Timed(planned(workers, samples, **options), workers)
+    assert run.run() < math.inf
+    rack = {each.name: each.rack for each in workers}
+    return [[rack[name] for name in each.holders] for each in run.committed]
+
+
+PAIRS = {"reducer": AboveReducer(80_000)}
+SAMPLED = PAIRS | {"sampling": Sampling(bits=90, lam=1, mu=1, lines=(), share=0.3)}
+
+
+@pytest.mark.parametrize("small", [4, 1])
+@pytest.mark.parametrize("options", [PAIRS, SAMPLED], ids=["full", "sampled"])
+def test_a_small_rack_checks_only_its_share_of_a_long_list_of_pairs(small, options):
+    """R2621."""
+    checkers = [racks[1] for racks in on_unequal_racks(small, 70_000, **options)]
+    assert checkers.count("b") / len(checkers) < 1.3 * small / 12
+
+
+def test_a_small_rack_checks_a_dense_table_only_for_the_groups_that_it_is_in():
+    """Its eight workers are in half of the sixteen groups."""
+    checkers = [racks[1] for racks in on_unequal_racks(1, 70_000)]
+    assert checkers.count("b") / len(checkers) < 0.5
+
+
+@pytest.mark.parametrize(("samples", "options"), [(70_000, {}), (6000, {}), (6000, PAIRS)], ids=str)
+def test_neither_a_dense_table_nor_a_short_job_needs_a_third_copy(samples, options):
+    assert all(len(set(racks)) == 2 for racks in on_unequal_racks(4, samples, **options))
 
 
 def textbook_tiles_in_one_rack(racks):

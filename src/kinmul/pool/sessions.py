@@ -127,7 +127,7 @@ class Pool:
         self._sides: dict[str, str] = {}  # of the workers that seem cut off from most others
         self._sides_changed = False
         self._run_id = f"{name}/{secrets.token_hex(4)}"
-        self._engine = engine
+        self.engine = engine
         self._link_bytes_s = link_bytes_s
         self._banned: dict[str, float] = {}  # quarantines that the ledger does not show yet
         self._ticked_at = self._heard_at = time.monotonic()
@@ -231,7 +231,7 @@ class Pool:
         self.topology = Topology(frozenset({*remembered, *sound}))
         now, recorded = time.monotonic(), {name for name in listed if listed[name].quarantined is not None}
         self._banned = {name: at for name, at in self._banned.items() if at > now and name not in recorded}
-        self._engine.route_to(listed.values())
+        self.engine.route_to(listed.values())
         for name in self.sessions.keys() - listed.keys():
             self._end_session(self.sessions.pop(name))
         for name, member in listed.items():
@@ -371,7 +371,7 @@ class Pool:
         assignment = self._next_assignment(session, tuple(jobs.values()))
         try:
             actor, payload = session.member.actor, _encode(assignment)
-            report = _decode_report(await self._engine.call(actor, "sync", payload, assignment.hold_s))
+            report = _decode_report(await self.engine.call(actor, "sync", payload, assignment.hold_s))
         except (Unavailable, msgspec.DecodeError) as error:
             log.debug("%s did not answer: %r", session.member.name, error)
             session.failures += 1

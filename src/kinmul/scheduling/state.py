@@ -290,6 +290,7 @@ class JobState:
         self.with_parity = True  # for a grid's last wave. Without, a late tile is only repeated
         self.topology = Topology()
         self.several_racks = False  # that have live workers, and some of which were named
+        self.is_long = False  # so that copying its last segments to another rack adds little
         self.reserve: list[WorkerView] = []  # the pool's live workers that have no slot
         self.unsettled: dict[Stripe, None] = {}  # those that may lack a task, in order
         self.underfilled: dict[Slot, None] = {}  # those that may have room for a product
@@ -314,9 +315,24 @@ class JobState:
     def domain(self, worker: Slot | WorkerView) -> str:
         return self.topology.domain(worker)
 
-    def outlasts(self, worker: Slot | WorkerView, maker: Slot) -> bool:
-        """Whether its copy of a segment would survive the loss of the maker's rack, if any copy could."""
-        return not self.several_racks or rack_of(worker) != rack_of(maker)
+    def wants_other_rack(self, maker: Run) -> bool:
+        """Whether to look for a checker outside the maker's rack, which saves copying the segment there.
+
+        A short job would wait for that copy, and a dense table's copy is large. But a long job's checks stay
+        in the group, which has the rows, or a small rack would have to check for all the groups.
+        """
+        group = maker.stripe.group
+        if not (self.several_racks and self.is_long):
+            return self.several_racks
+        if self.plan.reducer.minimum is not None:
+            return False
+        if not (group and self.spares(group)):  # so nobody has all the rows
+            return True
+        return any(rack_of(each) != rack_of(maker.slot) for each in group.present())
+
+    def outlasts(self, worker: Slot | WorkerView, maker: Run) -> bool:
+        """Whether this checker stands in another rack than the maker, or need not."""
+        return rack_of(worker) != rack_of(maker.slot) or not self.wants_other_rack(maker)
 
     def strike(self, run: Run) -> None:
         """This run has failed, or has hung, or its result was of no use to the worker that came for it."""

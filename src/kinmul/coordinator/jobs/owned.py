@@ -12,6 +12,7 @@ from typing import Concatenate, ParamSpec, TypeVar
 
 import msgspec
 
+from kinmul.coordinator import second_racks
 from kinmul.coordinator.jobs.watchdog import Watchdog
 from kinmul.errors import Unavailable
 from kinmul.ledger import Ledger
@@ -423,6 +424,8 @@ class OwnedJob:
 
     async def _send(self, batch: list[VerifiedTile], progress: JobProgress, *, finished: bool) -> None:
         claim, job = self.claim, self._job
+        batch = await second_racks.with_copies(self._pool, claim.table_id, batch)
+        self._verified[: len(batch)] = batch  # in case the ledger is away
         self._stripes_recorded = progress.stripes_done  # it may take effect and not be answered
         await self._ledger.ownership.commit(
             claim.job_id, claim.epoch, batch, progress, finished=finished, owner=claim.owner

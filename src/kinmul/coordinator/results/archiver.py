@@ -15,7 +15,7 @@ from collections.abc import Callable, Iterable, Sequence
 import msgspec
 
 from kinmul.config import Config
-from kinmul.coordinator.results import second_racks
+from kinmul.coordinator import second_racks
 from kinmul.coordinator.results.backlog import LONGEST_REST_S, RELAY, Backlog, Call, Entry
 from kinmul.coordinator.results.late_reads import LateReads
 from kinmul.coordinator.results.losses import Losses
@@ -180,7 +180,7 @@ class Archiver:
     async def _spread(self) -> None:
         await asyncio.sleep(SPREAD_EVERY_S)
         if not (self._needs_store or self._is_able()):
-            await second_racks.spread(self._ledger.archive, self._pool, self._engine)
+            await second_racks.spread(self._ledger.archive, self._pool)
 
     def _is_able(self) -> bool:
         """An archiver that gets nowhere may be the one that is cut off. It then lets others try too."""

@@ -218,7 +218,7 @@ class Tiles:
 
     def _far(self, stripe: Stripe, tile: Tile, candidate: Candidate) -> Slot | None:
         """Suspects are asked only when the whole pool has nobody else who is prompt."""
-        state, verdicts, maker = self._state, candidate.verdicts, candidate.maker.slot
+        state, verdicts, maker = self._state, candidate.verdicts, candidate.maker
         asked = {run.slot for run in candidate.reviews}
         if not state.reserve and not any(s.takes_work(state.now) and s not in asked for s in state.slots):
             return None
@@ -244,9 +244,10 @@ class Tiles:
             (unheard, False),
         ]
         raw = (each.maker for each in tile.candidates if not each.maker.needs)
-        if state.several_racks and candidate.maker.needs and any(run.dependable for run in raw):
-            del rules[2:]  # the raw tile is on time, and need not wait for the archive
-        elif state.several_racks and candidate.maker.needs:
+        is_decoded_for_two_racks = maker.needs and state.wants_other_rack(maker)
+        if is_decoded_for_two_racks and any(run.dependable for run in raw):
+            del rules[2:]  # the raw tile is on time, and needs no copy
+        elif is_decoded_for_two_racks:
             # Two suspects, of whom one is in another rack, are better than a stranger in the maker's.
             has_copy = any(run.dependable and state.outlasts(run.slot, maker) for run in candidate.reviews)
 
@@ -266,8 +267,8 @@ class Tiles:
         return None
 
     def _suits(self, tile: Tile, candidate: Candidate, worker: Slot | WorkerView) -> bool:
-        """A checker holds the second copy. If that is in the maker's rack, the job waits for the archive."""
-        return _may_check(tile, candidate, worker) and self._state.outlasts(worker, candidate.maker.slot)
+        """A checker holds the second copy. If that is in the maker's rack, the owner has a third made."""
+        return _may_check(tile, candidate, worker) and self._state.outlasts(worker, candidate.maker)
 
     def _shares_block(self, slot: Slot, tile: Tile) -> bool:
         """Whether this grid worker has one of the tile's two blocks, and did not make it."""
