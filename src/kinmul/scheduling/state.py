@@ -326,9 +326,7 @@ class JobState:
             return self.several_racks
         if self.plan.reducer.minimum is not None:
             return False
-        if not (group and self.spares(group)):  # so nobody has all the rows
-            return True
-        return any(rack_of(each) != rack_of(maker.slot) for each in group.present())
+        return not group or any(each and rack_of(each) != rack_of(maker.slot) for each in group.members)
 
     def outlasts(self, worker: Slot | WorkerView, maker: Run) -> bool:
         """Whether this checker stands in another rack than the maker, or need not."""

@@ -178,7 +178,11 @@ class JobContext:
         """Returns the key under which `totals` keeps what `of_band` has worked out."""
         return BandKey(self.job, self.epoch, name, (self.plan.a, self.plan.b)[side].digest, span)
 
-    def forget_totals(self) -> None:
+    def forget_bands(self) -> None:
+        """Frees what only this job can use, which would otherwise push a paused job's sketches out."""
+        for known in self.equipment.sketches.keys():  # noqa: SIM118 (not a dict)
+            if known.job == self.job:
+                self.equipment.sketches.discard(known)
         for key in self.totalling:
             if isinstance(key, BandKey):
                 self.totals.discard(key)

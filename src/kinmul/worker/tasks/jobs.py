@@ -81,7 +81,7 @@ class JobTasks:
 
     def drop(self) -> None:
         self.apply(JobAssignment(self.context.job, self.context.epoch, 0, 0, (), ()))
-        self.context.forget_totals()
+        self.context.forget_bands()
 
     async def _run(self, task: Task | Probe, effort: Effort) -> None:
         job = self.context.job
