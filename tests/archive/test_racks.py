@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from kinmul.ledger.connect import short_connection
 from tests import matrices
 from tests.api.caller import Caller
 from tests.archive import support
@@ -57,3 +58,37 @@ def test_a_table_that_was_made_in_one_rack_is_done_without_the_store_once_it_has
             job.wait(120, archived=True)
         assert job.report()["epoch"] == epoch, "it was not reopened"
         wait_until(lambda: not support.tile_files(*second, job=job), "the copies to be released")
+
+
+def test_pairs_that_were_checked_in_their_makers_rack_are_done_without_the_store_and_outlast_that_rack():
+    """R2621. A sampled job is checked in any rack, and a lone spare shares its rack with some maker."""
+    calls = matrices.cohort(1500, 4000, 3)
+    others = np.random.default_rng(0).permutation(calls)  # so that every tile has pairs
+    table = matrices.product(calls, others)
+    threshold = int(np.sort(table, axis=None)[-1200])
+    large = [(row, column, table[row, column]) for row, column in np.argwhere(table > threshold)]
+    with running(6, options=["--racks", "2"]) as cluster, cluster.connect() as client:
+        racks = {each.name: each.rack for each in client.workers()}
+        a, b = client.upload(calls), client.upload(others)
+        client.submit(a, b).wait(120, archived=True)  # so that the workers have the rows
+        with cluster.holding():
+            job = client.above(a, b, threshold=threshold, screen="sampled", reuse=False, p=2, q=2, workers=5)
+            [store] = cluster.role("store")
+            store.kill()
+        job.wait(120)
+        with short_connection(cluster.config) as ledger:
+            rows = ledger.execute("SELECT holders FROM unarchived_segments WHERE job_id = %s", [job.id])
+            held = [[racks[name] for name in holders] for (holders,) in rows]
+        assert all(len(set(each)) == 2 for each in held)
+        [checked_in, *_] = [each[0] for each in held if each[0] == each[1]]
+        epoch = job.report()["epoch"]
+        with cluster.holding():  # so nothing can be computed again
+            for node in cluster.workers:
+                if racks[node.name] == checked_in:
+                    node.wipe()
+            store.restart()
+            job.wait(120, archived=True)
+            assert job.result(120).read().tolist() == large
+        assert job.report()["epoch"] == epoch, "it was not reopened"
+        left = [node for node in cluster.workers if racks[node.name] != checked_in]
+        wait_until(lambda: not support.tile_files(*left, job=job), "the copies to be released")

@@ -5,11 +5,12 @@ import pytest
 from kinmul.analyses.above import AboveReducer
 from kinmul.analyses.kinship import KinshipReducer
 from kinmul.analyses.sampling import Sampling
-from kinmul.coordinator.sampling import Sampler
+from kinmul.coordinator.sampling import LEAST_GAIN, Sampler
 from kinmul.errors import Unavailable
 from kinmul.planning import costs, memory, planner
 from kinmul.planning.census import Census
 from kinmul.planning.plan import Request
+from kinmul.scheduling import fairness
 from tests.scheduling.examples import cohort, pool
 
 THIRD = KinshipReducer(0.0442)
@@ -72,3 +73,29 @@ def test_the_room_for_a_crowded_tile_does_not_keep_all_tiles_small():
     place = memory.MemoryBudget(8 << 31, 8).one_tile_task
     assert plan.tile_shape == (2048, 2048)
     assert memory.tile_task_bytes(plan, only_checks=True) < place < memory.tile_task_bytes(plan)
+
+
+def large_entries(rows, columns, workers, **options):
+    """Returns the forecast for a job like those of `benchmarks.traffic`."""
+    a, b = cohort(rows), cohort(columns, name="b")
+    request = Request(a=a, b=b, reducer=AboveReducer(80_000), **options)
+    return costs.forecast(planner.plan(request, workers), workers)
+
+
+DRAW = Sampling(bits=90, lam=1, mu=1, lines=(), share=0.27)
+
+
+def test_a_job_of_an_eighth_of_the_entries_passes_its_researchers_sampled_one():
+    """R2621."""
+    workers = pool(96, per_machine=8)
+    large = large_entries(79_000, 71_000, workers, sampling=DRAW).effort
+    small = large_entries(28_000, 25_000, workers).effort
+    rate = sum(each.rate for each in workers)
+    assert fairness.rank(0, small, [large], rate) < fairness.rank(0, large, [], rate)
+
+
+@pytest.mark.parametrize(("per_machine", "gains"), [(8, False), (48, True)])
+def test_sampling_a_middling_job_gains_only_on_one_machine(per_machine, gains):
+    """R2621."""
+    job = 30_000, 30_000, pool(48, per_machine=per_machine)
+    assert (LEAST_GAIN * large_entries(*job, sampling=DRAW).seconds < large_entries(*job).seconds) == gains

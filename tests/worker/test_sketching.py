@@ -15,7 +15,8 @@ from kinmul.protocol.tasks import Address
 from kinmul.worker import service
 from kinmul.worker.resources.turns import Effort
 from kinmul.worker.tasks import sketching
-from kinmul.worker.tasks.context import JobContext
+from kinmul.worker.tasks.context import ANY_JOB, JobContext
+from kinmul.worker.tasks.jobs import JobTasks
 from tests import matrices
 from tests.scheduling.examples import pool
 
@@ -74,3 +75,13 @@ async def test_a_panels_sketch_serves_later_jobs_until_a_wrong_tile_has_met_it(c
     assert made == [0, 1, 1, 1], "the other side has fresh weights in each job"
     assert await passes(jobs[3], 0, 1)
     assert made[4:] == [0, 1]
+
+
+async def test_a_job_that_ends_leaves_its_room_to_the_sketches_of_others_and_of_panels(context, monkeypatch):
+    """R2621."""
+    monkeypatch.setattr(type(context.plan), "panel_side", 0)
+    plan = msgspec.json.encode(context.plan)
+    paused, short = (JobContext(name, 1, plan, context.equipment) for name in ("paused", "short"))
+    assert await passes(paused, 0, 1) and await passes(short, 0, 1)
+    JobTasks(short, "coordinator", lambda: None).drop()
+    assert {key.job for key in context.equipment.sketches.keys()} == {"paused", ANY_JOB}  # noqa: SIM118

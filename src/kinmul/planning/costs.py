@@ -22,6 +22,7 @@ ENCODE = 70.0  # a genotype that goes into a coded share
 MARKER_TERMS = 150_000.0  # for each marker of a task with terms: to make them, or to check by them
 SKETCH = 50.0  # a genotype of a block that is checked
 GATHER = 200.0  # a genotype of a block with a sampled screen: to add its margin, and copy it if drawn
+GATHER_IN_POOL = 1000.0  # the same as measured on several machines: see journal/checks-and-copies.md
 RECOUNT = 30.0  # a marker of a pair that survives that screen
 COMBINE = 18.0  # a term of an interpolation
 PANEL = 256  # the kernel pads a product's longer side to a multiple of this
@@ -60,7 +61,7 @@ class Forecast:
     table_bytes: int  # before compression
     multiply_adds: int
     cold_seconds: float = 0  # if they also have to fetch all their rows. Plans are not chosen by it
-    effort: float = 0  # the multiply-adds that take as long as making and checking all its tiles
+    effort: float = 0  # the multiply-adds that take as long as making and checking all its tiles and bands
     stall_s: float = 0  # to notice that a worker has stalled in its last product, and to make up for that
 
 
@@ -85,6 +86,7 @@ class Capacity:
     memory_bytes: int  # a worker with less for each core runs fewer tasks at once
     least_memory_bytes: int  # of any worker, whatever its cores
     link_bytes_s: float
+    gather_price: float
 
     @classmethod
     def of(cls, pool: Sequence[WorkerView]) -> "Capacity":
@@ -100,6 +102,7 @@ class Capacity:
             memory_bytes=statistics.median_low(w.memory_bytes * threads // w.threads for w in pool),
             least_memory_bytes=min(worker.memory_bytes for worker in pool),
             link_bytes_s=pool[0].link_bytes_s,
+            gather_price=GATHER_IN_POOL if len({worker.machine for worker in pool}) > 1 else GATHER,
         )
 
     def cores_for(self, workers: int) -> float:
@@ -202,8 +205,13 @@ def timing_for(plan: Plan, capacity: Capacity, discount: float = 1) -> Timing:
 
 def new_bands_s(plan: Plan, capacity: Capacity) -> float:
     """What a sampled product, or its check, takes longer on a worker to which both its bands are new."""
-    row_s = plan.markers * GATHER / capacity.core_rate + row_bytes(plan.markers) / capacity.link_bytes_s
+    row_s = _gather_s(plan, capacity) + row_bytes(plan.markers) / capacity.link_bytes_s
     return sum(plan.tile_shape) * row_s if plan.sampling else 0
+
+
+def _gather_s(plan: Plan, capacity: Capacity) -> float:
+    """What a sampled screen spends on each row of a new band."""
+    return plan.markers * capacity.gather_price / capacity.core_rate if plan.sampling else 0
 
 
 def connecting_s(plan: Plan) -> float:
@@ -274,7 +282,7 @@ def predict(plan: Plan, capacity: Capacity, *, discounted: bool = False) -> Fore
     elif plan.scheme == "replicated":
         parity_s = last_wave * times.product_s
     sketch_s = region_rows(plan) * plan.markers * plan.passes * SKETCH / capacity.core_rate
-    gather_s = bool(plan.sampling) * region_rows(plan) * plan.markers * GATHER / capacity.core_rate
+    gather_s = region_rows(plan) * _gather_s(plan, capacity)
     checks_s = tiles_each * times.check_s + checkers * (sketch_s + gather_s)
     products = tiles_each if plan.systematic else stripes * plan.needed
     makers = (plan.p + plan.q) / 2 if plan.systematic and plan.needed > 1 else plan.workers  # of each row
@@ -296,7 +304,7 @@ def predict(plan: Plan, capacity: Capacity, *, discounted: bool = False) -> Fore
     cpu_s = plan.groups * cpu_s + plan.slots * TASK_S + COLD_SHARE * moved / capacity.link_bytes_s
     table_bytes = plan.reducer.expected_bytes(plan.a.samples, plan.b.samples)
     cold_s = seconds + COLD_FETCHES * fetched / capacity.link_bytes_s
-    bands_s = plan.groups * (checkers * (sketch_s + gather_s) + makers * gather_s) * bool(plan.sampling)
+    bands_s = plan.groups * (checkers + makers) * gather_s
     effort = (tiles * (times.product_s + times.check_s) + bands_s) * capacity.core_rate
     stall = REPEATED
     if parity_pays(plan, times, threads) and waves * threads >= stripes:  # the spares have only parity
