@@ -8,7 +8,7 @@ computed while the other rack was away, also after that rack had returned. Nothi
 **Cause.** A job never waits for so few workers that all may have stalled, so a checker in the maker's rack can be first. This is what [N1127](N1127-a-textbook-tile-stays-in-one-rack.md) left.
 
 **Fix.** Once an archiver has got nowhere for 5 s, it has each such segment of a computed job copied to a worker in another rack, which tests its hash and syncs it. The ledger adds that holder, and the job is done
-(`coordinator/results/second_racks.py`). Waiting for the other rack's checker was rejected: one stalled worker would then cost a timeout, also while the store is well.
+(`coordinator/second_racks.py`). Waiting for the other rack's checker was rejected: one stalled worker would then cost a timeout, also while the store is well.
 
 **Cost.** None while the store takes tiles. Otherwise a third copy, and a query a second. A worker of an earlier version refuses the new call, and the job then waits as before.
 

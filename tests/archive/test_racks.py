@@ -3,6 +3,7 @@
 import numpy as np
 
 from kinmul.ledger.connect import short_connection
+from kinmul.protocol.models import Submission
 from tests import matrices
 from tests.api.caller import Caller
 from tests.archive import support
@@ -65,14 +66,15 @@ def test_pairs_that_were_checked_in_their_makers_rack_are_done_without_the_store
     calls = matrices.cohort(1500, 4000, 3)
     others = np.random.default_rng(0).permutation(calls)  # so that every tile has pairs
     table = matrices.product(calls, others)
-    threshold = int(np.sort(table, axis=None)[-1200])
-    large = [(row, column, table[row, column]) for row, column in np.argwhere(table > threshold)]
+    least = int(np.sort(table, axis=None)[-1200])
+    large = [(row, column, table[row, column]) for row, column in np.argwhere(table >= least)]
     with running(6, options=["--racks", "2"]) as cluster, cluster.connect() as client:
         racks = {each.name: each.rack for each in client.workers()}
         a, b = client.upload(calls), client.upload(others)
         client.submit(a, b).wait(120, archived=True)  # so that the workers have the rows
         with cluster.holding():
-            job = client.above(a, b, threshold=threshold, screen="sampled", reuse=False, p=2, q=2, workers=5)
+            options = {"screen": "sampled", "reuse": False, "p": 2, "q": 2, "workers": 5}
+            job = client.submit_request(Submission(a=a.id, b=b.id, reducer="above", minimum=least, **options))
             [store] = cluster.role("store")
             store.kill()
         job.wait(120)

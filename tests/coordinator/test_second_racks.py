@@ -23,7 +23,8 @@ def workers(names, hold):
     """Each is a machine, in the rack of its first letter."""
     blank = {field.name: field.type() for field in msgspec.structs.fields(Member) if field.required}
     pool, common = Pool("one", Mock(call=hold), 1e8), blank | {"protocol": PROTOCOL}
-    pool.set_members(Member(**common | dict(name=n, actor=n, machine=n, rack=n[0])) for n in names.split())
+    places = ({"name": each, "actor": each, "machine": each, "rack": each[0]} for each in names.split())
+    pool.set_members(Member(**common | place) for place in places)
     for session in pool.sessions.values():
         session.live = session.answering = True
     return pool
