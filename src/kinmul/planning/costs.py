@@ -204,14 +204,12 @@ def timing_for(plan: Plan, capacity: Capacity, discount: float = 1) -> Timing:
 
 
 def new_bands_s(plan: Plan, capacity: Capacity) -> float:
-    """What a sampled product, or its check, takes longer on a worker to which both its bands are new."""
-    row_s = _gather_s(plan, capacity) + row_bytes(plan.markers) / capacity.link_bytes_s
+    """What a sampled product, or its check, takes longer on a worker to which both its bands are new.
+
+    This is the least. The scheduler scales it by the pace that it measures.
+    """
+    row_s = plan.markers * GATHER / capacity.core_rate + row_bytes(plan.markers) / capacity.link_bytes_s
     return sum(plan.tile_shape) * row_s if plan.sampling else 0
-
-
-def _gather_s(plan: Plan, capacity: Capacity) -> float:
-    """What a sampled screen spends on each row of a new band."""
-    return plan.markers * capacity.gather_price / capacity.core_rate if plan.sampling else 0
 
 
 def connecting_s(plan: Plan) -> float:
@@ -282,7 +280,8 @@ def predict(plan: Plan, capacity: Capacity, *, discounted: bool = False) -> Fore
     elif plan.scheme == "replicated":
         parity_s = last_wave * times.product_s
     sketch_s = region_rows(plan) * plan.markers * plan.passes * SKETCH / capacity.core_rate
-    gather_s = region_rows(plan) * _gather_s(plan, capacity)
+    gather_price = capacity.gather_price if plan.sampling else 0
+    gather_s = region_rows(plan) * plan.markers * gather_price / capacity.core_rate
     checks_s = tiles_each * times.check_s + checkers * (sketch_s + gather_s)
     products = tiles_each if plan.systematic else stripes * plan.needed
     makers = (plan.p + plan.q) / 2 if plan.systematic and plan.needed > 1 else plan.workers  # of each row
