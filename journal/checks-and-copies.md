@@ -1,0 +1,65 @@
+# A check and a copy are two duties
+
+**The problem.** A tile's checker also keeps its second copy, so [it came from another rack](racks.md) than the maker. On twelve machines in racks of eight and four, the small rack made 71 to 76% of all checks.
+The sampled screen of 0.3.0 made a check 4.5 times as dear, and the largest job of the mixed traffic then took 40 to 53 s, against 20 in 0.2.0 ([R2621](bugs/R2621-mixed-traffic-is-slower-than-in-0-2-0.md)).
+The large rack had three of eight cores idle meanwhile.
+
+## Who checks
+
+| the job | its checker | why |
+| --- | --- | --- |
+| short: under a second of multiplying, and not sampled | in another rack, as before | it would wait for the copy |
+| a long list of pairs | any other machine, first its squad or the spare that has its block | a list's copy is a few kilobytes, and an empty segment needs none |
+| a long dense table | in another rack if its group has a member there, and otherwise in its group | the copy is as large as the tile, and the other rack must receive it anyway. But a stranger would have to fetch the rows too |
+
+The rule of [who may check](who-may-check.md) is untouched. These figures are from the scheduler's model (`tests/scheduling/fetching.py`), for 70,000² on 96 cold one-core workers at 300 MB/s.
+It charges nothing for a checker's bands, so it shows shares and bytes, and not the seconds that real machines lose.
+
+| racks | job | the small rack's share of checks | segments to copy | gigabytes of rows |
+| --- | --- | --- | --- | --- |
+| 8 + 4 | sampled pairs | 68% → 32% | 50% | 43.1 → 39.9 |
+| 8 + 4 | pairs | 67% → 32% | 43% | 47.2 → 44.6 |
+| 8 + 4 | dense | 67%, unchanged | none | 47.1 |
+| 11 + 1 | sampled pairs | 57% → 9% | 82% | 61.0 → 39.9 |
+| 11 + 1 | pairs | 74% → 9% | 83% | 64.1 → 44.6 |
+| 11 + 1 | dense | 73% → 42% | 50% | 63.3 → 45.6 |
+
+With six racks or more, each member of a group has a rack of its own, and nothing changes. So the million on eight racks gains no bytes by this.
+
+## Who has the copy made
+
+| option | |
+| --- | --- |
+| Nobody: the job waits for the archive. One line, which took the largest job to 20 s | "Done" would need the store. If that is away, the archiver copies only after 5 s, and then 16 segments a second |
+| The archiver, at once | It learns of a segment from the ledger, and writes to the ledger again for each copy. The job's end would wait for a poll and two commits |
+| The checker, before it reports | A new field in a task, which workers of 0.3.0 lack, and a stalled receiver would make the check late |
+| **The owner, before it commits** | One call that every worker knows already, and no more writes to the ledger |
+
+The ledger still decides what "done" means, from the holders that it is told. So a copy that fails costs only time: the segment is committed with two holders, and the job waits for the archive or for the archiver's copy, as before.
+A commit starts no copy after 0.5 s, and gives each 0.5 s and its size at 20 MB/s. Workers that were lately unwell are not asked.
+
+**What it costs.** A long list of pairs ends one call and one sync later. A receiver that stalls unnoticed delays a commit by 0.5 to 1 s, or by up to 4 s with the largest segments.
+
+## The price of a band
+
+A sampled job reads, hashes and gathers each band on every worker that makes or checks its tiles. The planner priced that at 200 multiply-adds a genotype. On the twelve machines, the checks' CPU fitted about 1,000.
+
+On one machine, 200 is about right. A band of 2,048 samples at 60,000 markers took 39 to 54 ms there, of which reading took 9, BLAKE3 8, two checksums 11, counting 2, the margins 6, gathering 16 and the sums 3.
+A price of 1,000 for every pool would have changed the plan for 100,000 people on eight local workers to one that uses six of them. So it applies only to a pool of several machines.
+**We have not found out where the rest goes on those.** Bands that were prepared twice explain a fifth to two fifths.
+
+With that price, the forecast for the largest job is 417 CPU-seconds sampled and 559 unsampled, at our machine's rate. The measured figures were 498 and 681. It is still sampled, since it saves a quarter of the CPU.
+A job of 38,750² on 96 workers no longer comes near being sampled. `LEAST_GAIN` stays at 1.15: raising it would have corrected the price a second time.
+
+A job's rank now counts its bands. Without them the largest job counted for under four times the same researcher's next one, of an eighth of the entries, which therefore waited behind it.
+
+## Sketches that were made twice
+
+A worker's sketches share one cache, of 100 MB on a worker of 2 GB, which drops the least recently used. A sampled job's need about 20 MB. But a finished job's sketches, of 2.4 MB each, stayed there too.
+A large job is paused for every smaller one, so its sketches were always the oldest. A job's sketches now go when it ends. A panel's stay.
+
+## What failed
+
+- **Reading a band in pieces** of 2 to 22 MB, so that its seven passes stay in the processor's cache and take no fresh memory. A band took 50 to 80 ms against 39 to 71 whole, and at 175,000 markers 124 to 203 against 157 to 169. The machine was busy. It was not built.
+- **The true price in the scheduler's grace for new bands.** That grace is already scaled by the measured pace, and it then ran into its cap. It keeps the lower price.
+- **Asking whether a group has a *live* member in another rack.** `covering.py` marks members as cut off for a moment, to keep them from being chosen. Some last tiles of a healthy dense table then stayed in one rack.
