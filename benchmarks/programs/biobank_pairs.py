@@ -11,6 +11,7 @@ samples, fields, out = int(sys.argv[1]), json.loads(sys.argv[2]), sys.argv[3]
 bank, client = Biobank(**fields), kinmul.connect()
 source = bank.source(0, samples)
 began = time.time()
-job = client.kinship(client.upload(source, bank.name(samples)), min=bank.minimum, missing="pairwise")
+job = kinmul.kinship(source, min=bank.minimum, missing="pairwise", client=client, detach=True)
+client.cohort(job.report()["a"]).rename(bank.name(samples))
 job.result().save(out)
 print(json.dumps({"began": began, **job.report()}))

@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from dataclasses import dataclass, replace
+from functools import partial
 from itertools import permutations
 from typing import Any, Generic, Literal, cast
 
@@ -12,6 +13,7 @@ from kinmul.analyses.above import least_above
 from kinmul.analyses.grm import Method
 from kinmul.analyses.sampling import Screen
 from kinmul.client.cohorts import upload as uploading
+from kinmul.client.cohorts.announcing import Announcer
 from kinmul.client.cohorts.cohort import Cohort, comparing_alleles_s, paired_by_position
 from kinmul.client.cohorts.deriving import StoredSource
 from kinmul.client.cohorts.inputs import Input, read_inputs, resolve
@@ -24,7 +26,7 @@ from kinmul.client.results.sparse import SparseTable
 from kinmul.client.results.table import Table
 from kinmul.client.transport.service import validated
 from kinmul.client.transport.transfer import Progress
-from kinmul.data.chunks import chunk_count
+from kinmul.data.chunks import LONG_UPLOAD, chunk_count
 from kinmul.data.cohorts.name_lists import mostly_not_found
 from kinmul.data.cohorts.reading import Reading
 from kinmul.data.cohorts.source import Source
@@ -43,6 +45,10 @@ class Computing:
     scheme: Scheme = "polynomial"
     reuse: bool = True
     screen: Screen = "auto"
+
+    def expected(self, **fields: object) -> dict[str, object]:
+        """The fields of an `ExpectedJob`, but for its cohorts."""
+        return {name: value for name, value in vars(self).items() if name != "reuse"} | fields
 
 
 class Monitor:
@@ -105,7 +111,8 @@ def deleted_if_refused(uploaded: Sequence[Cohort]) -> Iterator[None]:
 def request_table(
     client: Client, a: Input, b: Input | None, reading: Reading, computing: Computing, monitor: Monitor
 ) -> PreparedJob[Table]:
-    return _request(client, _store(client, a, b, reading, monitor, "products"), reading, computing)
+    cohorts = _store(client, a, b, reading, monitor, "products", job=computing.expected())
+    return _request(client, cohorts, reading, computing)
 
 
 def request_above(
@@ -118,8 +125,9 @@ def request_above(
     *,
     threshold: float,
 ) -> PreparedJob[SparseTable]:
-    minimum, cohorts = least_above(threshold), _store(client, a, b, reading, monitor, "products")
-    return _request(client, cohorts, reading, computing, reducer="above", minimum=minimum)
+    fields = {"reducer": "above", "minimum": least_above(threshold)}
+    cohorts = _store(client, a, b, reading, monitor, "products", job=computing.expected(**fields))
+    return _request(client, cohorts, reading, computing, **fields)
 
 
 def request_kinship(
@@ -141,7 +149,8 @@ def request_kinship(
                 "bad-input", "--new needs a stored cohort that has grown; see `kinmul cohorts append`"
             )
     autosomal = replace(reading, autosomes_if_known=not all_chromosomes)
-    cohorts = _store(client, a, b, autosomal, monitor, "kinship")
+    job = None if new else computing.expected(reducer="kinship", minimum=minimum)
+    cohorts = _store(client, a, b, autosomal, monitor, "kinship", job=job)
     new_from = {cohort.id: first for cohort, first in zip(cohorts.cohorts, cohorts.new_from, strict=True)}
     if new and all(new_from[cohort.id] == cohort.shape[0] for cohort in cohorts.cohorts):
         with deleted_if_refused(cohorts.uploaded):
@@ -221,10 +230,12 @@ def _store(
     monitor: Monitor,
     pairs: Literal["products", "kinship"] | None = None,
     on_reading: Callable[[Sequence[Source]], None] | None = None,
+    job: dict[str, object] | None = None,
 ) -> _Stored:
     """`pairs` says what is wanted of the two, if that allows a lookup to leave its panel as it is.
 
     `on_reading` is shown the filtered and matched cohorts, before anything is uploaded.
+    `job` is announced to the service during a long upload.
     """
     if reading.missing == "mean":
         raise Refused(
@@ -246,13 +257,22 @@ def _store(
         markers_of, new_from = _with_the_same_markers(sources), list(map(_first_newcomer, sources))
         sides = [_unchanged(client, source) or source for source in lookup or sources]
     uploaded: list[Cohort] = []
-    with deleted_if_refused(uploaded):
-        unstored = [side for side in sides if not isinstance(side, Cohort)]
-        new = iter(_upload(client, unstored, monitor, uploaded, markers_of))
+    unstored = [side for side in sides if not isinstance(side, Cohort)]
+    stored_ids = [side.id if isinstance(side, Cohort) else None for side in sides]
+    announcer = Announcer(client._service, job, stored_ids) if job and _is_long_upload(unstored) else None
+    with deleted_if_refused(uploaded), announcer or nullcontext():
+        new = iter(_upload(client, unstored, monitor, uploaded, markers_of, announcer))
     cohorts = [side if isinstance(side, Cohort) else next(new) for side in sides]
     if not lookup and (unchecked := paired_by_position(cohorts[0].info, cohorts[-1].info)):
         monitor.note(unchecked)
     return _Stored(cohorts, uploaded, new_from, bool(lookup))
+
+
+def _is_long_upload(sources: Sequence[Source]) -> bool:
+    """The chunks of a filtered cohort are made by workers, and are not sent."""
+    if any(isinstance(each, StoredSource) for each in sources):
+        return False
+    return any(chunk_count(each.samples, each.markers) >= LONG_UPLOAD for each in sources)
 
 
 def _first_newcomer(side: Cohort | Source) -> int:
@@ -287,6 +307,7 @@ def _upload(
     monitor: Monitor,
     uploaded: list[Cohort],
     markers_of: models.CohortInfo | None = None,
+    announcer: Announcer | None = None,
 ) -> list[Cohort]:
     """Uploads them at once. If one fails or is interrupted, the other stops too, and both can be resumed.
 
@@ -304,14 +325,18 @@ def _upload(
             if failures:
                 raise InterruptedError
             done[side] = chunks
+            if announcer:
+                announcer.sent[side] = chunks
             if progress:
                 progress(sum(done), total)
             if sum(done) == total:  # now this process only waits for the service
                 helper.submit(prepare_for_results)
 
         try:
-            if markers_of:
+            if markers_of or announcer:
                 options: dict[str, Any] = {"name": None, "shared": False, "markers_of": markers_of}
+                if announcer:
+                    options["began"] = partial(announcer.began, side)
                 info = uploading.upload(client._service, sources[side], progress=advance, **options)
                 cohort = Cohort(client._service, info)
             else:

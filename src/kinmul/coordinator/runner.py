@@ -15,6 +15,7 @@ from kinmul.config import Config
 from kinmul.coordinator import attendance
 from kinmul.coordinator.cohorts.confirming import Confirmer
 from kinmul.coordinator.cohorts.deriving import Deriver
+from kinmul.coordinator.expecting import Herald
 from kinmul.coordinator.jobs import adopting
 from kinmul.coordinator.jobs.deputies import DelegatedJob, Deputies, Offer
 from kinmul.coordinator.jobs.endings import Endings
@@ -78,6 +79,7 @@ class Runner:
         self.confirmer = Confirmer(self._pool, engine, store, stores, ledger.members)
         self.selector = Selector(self._pool, engine)
         self.sampler = Sampler(self._pool, engine)
+        self.herald = Herald(self._pool, engine, split_both=config.policy.split_both)
         self.deriver = Deriver(
             self._pool, engine, ledger.members, partial(bucket.refuse_if_lost, ledger, store)
         )

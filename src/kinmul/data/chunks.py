@@ -11,6 +11,7 @@ from blake3 import blake3
 
 MAX_MARKERS = (2**31 - 1) // 4  # an entry is at most 4 · markers, and tables are int32
 CHUNK_BYTES = 2 << 20
+LONG_UPLOAD = 128  # chunks, from which workers fetch their rows for a job while the upload runs
 LARGEST_CHUNK = (MAX_MARKERS + 3) // 4  # a single row of the most markers
 _HEADER = struct.Struct("<8sQQ")
 _RELATIVE = b"kmx1"  # begins a chunk whose rows are stored relative to a typical row

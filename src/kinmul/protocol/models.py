@@ -18,6 +18,7 @@ An error is a `Problem`, with the status that `STATUS` gives for its reason.
     PATCH  /v1/cohorts/{id or name}       CohortChange -> CohortInfo
     DELETE /v1/cohorts/{id}?all_versions=&name=&key=   -> 204
     POST   /v1/plans                      Submission   -> DryRun       accepts nothing
+    POST   /v1/expected-jobs              Expectation  -> 204          optional; workers fetch rows early
     POST   /v1/jobs                       Submission   -> JobInfo      the same key gives the same job
     GET    /v1/jobs?state=&search=&limit=&before=      -> [JobInfo]    newest first; `before` is a job's ID
     GET    /v1/shared-jobs?limit=&before=              -> [JobInfo]    those that are shared with you
@@ -78,6 +79,7 @@ from kinmul.errors import Reason
 
 DIGEST_HEADER = "Kinmul-Digest"  # of an uploaded chunk, so that a gateway can refuse a damaged one
 MAX_BATCH = 1024  # chunks in one request for URLs
+MAX_EXPECTED = 2048  # chunks of one upload in an `Expectation`
 MAX_BUNDLE = 128  # tiles in one request for their contents
 MAX_TALLIED = 1 << 19  # samples in one request for their tallies
 MAX_WAIT_S = 30  # of one long poll
@@ -506,6 +508,28 @@ class Submission(RequestBody):
         default=None, description="For experiments."
     )
     prime_bits: int | None = Field(default=None, ge=2, le=31, description="For experiments.")
+
+
+class ExpectedJob(RequestBody):
+    """The fields of a `Submission` that decide who reads which rows. A cohort may be an unfinished upload."""
+
+    a: Name
+    b: Name | None = None
+    reducer: Literal["table", "above", "kinship"] = "table"
+    minimum: float | None = None
+    screen: Screen = "auto"
+    scheme: Literal["polynomial", "uncoded", "replicated"] = "polynomial"
+    p: Blocks | None = None
+    q: Blocks | None = None
+    workers: Blocks | None = None
+
+
+class Expectation(RequestBody):
+    job: ExpectedJob
+    sent: dict[Name, Annotated[list[Index], Field(max_length=MAX_EXPECTED, fail_fast=True)]] = Field(
+        max_length=2,
+        description="For each of the job's uploads, the chunks that were sent since the last call.",
+    )
 
 
 class PlanInfo(ResponseBody):

@@ -240,6 +240,15 @@ class Confirmed(Message, frozen=True):
     unavailable: str = ""
 
 
+class Expect(Message, frozen=True):
+    """A job is likely to read these chunks of an upload here. The store has them."""
+
+    upload: str
+    samples: int
+    markers: int
+    chunks: tuple[tuple[int, str], ...]  # numbers and digests
+
+
 class CountCalls(Message, frozen=True):
     """Count each marker's codes over some samples. Lists of numbers are as `numbers.compress` makes them."""
 

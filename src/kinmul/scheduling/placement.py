@@ -8,6 +8,7 @@ import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
+from kinmul.data import chunks
 from kinmul.planning.plan import Plan
 from kinmul.planning.pool import ALIKE, WorkerView
 
@@ -133,9 +134,15 @@ def neighbourhood(pool: Sequence[WorkerView], slots: int) -> int:
 
 
 def panel_of(plan: Plan) -> str:
-    """The digest of the larger cohort, or of its parent if it is a view, which decides where the job runs."""
+    """The digest that decides where the job runs: of the larger cohort, or of its parent if it is a view.
+
+    For a large cohort it is that of its shape, so that the workers are known while it is being uploaded.
+    """
     panel = max(plan.a, plan.b, key=lambda cohort: (cohort.samples, cohort.digest))
-    return (panel.view.parent if panel.view else panel).digest
+    panel = panel.view.parent if panel.view else panel
+    if chunks.chunk_count(panel.samples, panel.markers) >= chunks.LONG_UPLOAD:
+        return chunks.digest(f"{panel.samples} {panel.markers}".encode())
+    return panel.digest
 
 
 def _worth_replacing(chosen: list[int], cost: Scores) -> set[int]:

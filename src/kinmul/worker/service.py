@@ -36,6 +36,7 @@ from kinmul.protocol.tasks import (
     Confirm,
     CountCalls,
     Derive,
+    Expect,
     Hold,
     JobAssignment,
     Load,
@@ -54,6 +55,7 @@ from kinmul.worker.inputs.paged import PagedMemory
 from kinmul.worker.inputs.rows import TRANSFERS, Inputs
 from kinmul.worker.requests import confirming, selecting
 from kinmul.worker.requests.deriving import Derivations
+from kinmul.worker.requests.expecting import Expectations
 from kinmul.worker.requests.piloting import Pilots
 from kinmul.worker.resources.heap import Heap
 from kinmul.worker.resources.link import Link
@@ -138,6 +140,9 @@ class Worker:
         self._derivations = Derivations(self._equipment)
         self._pilots = Pilots(self._equipment)
         self._steps = StepJobs(self._config, self._equipment, lambda: self.member)
+        self._expected = Expectations(
+            site.name, self._equipment.inputs, self._equipment.cache, self._has_jobs
+        )
         self._copier = Copier(self._equipment.tiles, self._equipment.store, self._runs_short_job_besides)
         self._watch = watching.Watch(site.name, self._equipment.peers.probe, site.cores)
         actor = f"{site.name}/{secrets.token_hex(6)}"
@@ -157,6 +162,7 @@ class Worker:
             self._equipment.meter.run,
             self._save_permits,
             self._expire,
+            self._expected.run,
         )
         self._loops = asyncio.gather(*map(keep_doing, loops))
         self.member = Member(
@@ -204,6 +210,9 @@ class Worker:
         if method == "confirm":
             request = msgspec.msgpack.decode(payload, type=Confirm)
             return msgspec.msgpack.encode(await self._confirmations.answer(request))
+        if method == "expect":
+            self._expected.hear(msgspec.msgpack.decode(payload, type=Expect))
+            return b""
         if method == "count":
             return await self._derivations.count_with_checksum(
                 msgspec.msgpack.decode(payload, type=CountCalls)
@@ -332,6 +341,7 @@ class Worker:
             )
             job = JobTasks(context, coordinator, lambda: self._callers[coordinator].news.set())
             self._jobs[assignment.job] = job
+            self._expected.job_came(context.plan.a, context.plan.b)
             self._warn_outranked(coordinator, assignment)
         job.apply(assignment)
         return True
@@ -341,6 +351,9 @@ class Worker:
         for job in self._jobs.values() if new.remaining_s > NOTICEABLE_S else ():
             if job.busy and job.coordinator != coordinator and outranks(new.rank, job.context.rank):
                 self._callers[job.coordinator].report_now()
+
+    def _has_jobs(self) -> bool:
+        return bool(self._jobs) or self._steps.has_jobs
 
     def _runs_short_job_besides(self, job_id: str) -> bool:
         others = (job for name, job in self._jobs.items() if name != job_id)

@@ -49,8 +49,12 @@ def upload(
     shared: bool,
     progress: Progress | None,
     markers_of: models.CohortInfo | None = None,
+    began: Callable[[str], object] = lambda _: None,
 ) -> models.CohortInfo:
-    """`markers_of` is a cohort that is known to have the source's marker labels, which are then not sent."""
+    """`markers_of` is a cohort that is known to have the source's marker labels, which are then not sent.
+
+    `began` is given the upload's ID.
+    """
     # Made first, so that a bad name or too many labels are refused before any chunk is sent.
     fields = {"name": name, "shared": shared, "markers_of": markers_of and markers_of.id}
     labels = labels_of(source, omit_markers=bool(markers_of))
@@ -68,7 +72,7 @@ def upload(
             parent=source.made_from,
             temporary=source.temporary,
         )
-        cohort = Uploader(service, source, request, id_blocks).run(completion, progress)
+        cohort = Uploader(service, source, request, id_blocks, began).run(completion, progress)
     unsent = {"markers": markers_of.label_digests["markers"]} if markers_of else {}
     return with_labels(service, cohort, label_digests.of_labels(whole.labels) | unsent, is_own=True)
 
@@ -134,8 +138,9 @@ class Uploader:
         source: Source,
         request: models.NewUpload,
         id_blocks: Sequence[bytes] = (),
+        began: Callable[[str], object] = lambda _: None,
     ) -> None:
-        self._service, self._source, self._request = service, source, request
+        self._service, self._source, self._request, self._began = service, source, request, began
         self._spans, self._id_blocks = list(source.spans()), id_blocks
         self.digests = [""] * len(self._spans)
         self.further_work_s = 0.0  # that the completion may take, besides its chunks
@@ -153,6 +158,7 @@ class Uploader:
     def finish(
         self, upload: models.Upload, completion: models.Completion, progress: Progress | None
     ) -> models.CohortInfo:
+        self._began(upload.id)
         try:
             ids.send(self._service, upload.id, completion.ids, self._id_blocks)
             self._send_all(upload, progress)

@@ -27,6 +27,7 @@ class Queue(Enum):
     CHOICES = auto()
     COMPLETIONS = auto()
     COPIES = auto()
+    EXPECTATIONS = auto()
     REPORTS = auto()
     SUMMARIES = auto()
 
@@ -36,6 +37,7 @@ AT_ONCE = {
     Queue.CHOICES: REQUESTS_PER_USER,  # a few kilobytes expand to over a hundred megabytes
     Queue.COMPLETIONS: 16,  # each may hold another cohort's labels, of up to 32 MiB
     Queue.COPIES: 16,  # each may copy a view, and hold its choice meanwhile
+    Queue.EXPECTATIONS: 2,  # each calls every worker of a job
     Queue.REPORTS: 8,  # of damaged tiles. The examiner has 64 places for all users
     Queue.SUMMARIES: 2,  # each may hold a result of up to 64 MiB
 }
@@ -58,6 +60,7 @@ ROUTES = {
     "GET /v1/jobs/*": _READ,
     "POST /v1/jobs": Limits(list_bytes=_TRAINING_BYTES, confirms=True),
     "POST /v1/plans": Limits(list_bytes=_TRAINING_BYTES),
+    "POST /v1/expected-jobs": Limits(Queue.EXPECTATIONS),
     "GET /v1/jobs": _LARGE_ANSWER,
     "GET /v1/queue": _LARGE_ANSWER,
     "GET /v1/shared-jobs": _LARGE_ANSWER,

@@ -207,6 +207,11 @@ class DiskCache:
         else:
             self._files.put(digest, len(data), len(data), used_at)
 
+    def forget(self, digest: str) -> None:
+        """Removes both forms of a chunk."""
+        self._discard(digest)
+        self._discard(stored_name(digest))
+
     def _link(self, neighbour: Path, digest: str) -> bool:
         try:
             # Most calls miss, and building two Paths would take longer than that.

@@ -315,6 +315,11 @@ class Inputs:
         for kept in self._checksums, self._bands, self._indexes:
             kept.expire(age_s)
 
+    def forget(self, digests: Iterable[str]) -> None:
+        for digest in digests:
+            self.memory.discard(digest)
+            self._disk.forget(digest)
+
     async def keep(self, digest: str, packed: Bytes) -> None:
         """For this worker's own use."""
         await self.memory.keep(digest, packed)

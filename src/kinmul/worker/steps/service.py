@@ -50,6 +50,10 @@ class StepJobs:
         self._holders: dict[str, Holder] = {}
         self._leading: dict[str, _Leading] = {}
 
+    @property
+    def has_jobs(self) -> bool:
+        return bool(self._holders)
+
     def routes(self) -> dict[tuple[str, str], http.Handler]:
         return self._links.routes()
 

@@ -1,0 +1,56 @@
+"""Runs `benchmarks.main_job` from several checkouts in turn, against one cluster whose links are slow.
+
+It needs root. The client and each worker have a network namespace, whose link the kernel limits. The cluster
+is of this checkout. The client of an earlier one announces no job, so workers then fetch after the upload.
+"""
+
+import argparse
+import os
+import subprocess
+import sys
+import tomllib
+from pathlib import Path
+
+import kinmul
+from benchmarks.cut_off import INSIDE, wait_until
+from benchmarks.service import folder
+from benchmarks.shared_links import Switch
+from benchmarks.slow_links import NETWORK, cluster
+
+
+def run(asked: argparse.Namespace, config: Path) -> None:
+    switch = Switch(asked.machines + 1, asked.mb_s * 1e6, queue_ms=30)
+    client = switch.machines.pop()
+    with cluster(switch, config, workers_each=1):
+        url, token = f"http://{NETWORK}.1:7000", tomllib.loads(config.read_text())["secrets"]["admin_token"]
+        admin = kinmul.connect(url, token=token)
+        wait_until(lambda: sum(each.state == "live" for each in admin.workers()) == asked.machines)
+        environment = os.environ | {"KINMUL_URL": url, "KINMUL_TOKEN": token}
+        for case in asked.cases:
+            for checkout in asked.repeats * [each.absolute() for each in asked.checkouts]:
+                argv = [checkout / ".venv/bin/python", "-m", "benchmarks.main_job", case, "--label", checkout]
+                argv += ["--folder", config.parent / "client", "--out", config.parent]
+                before = switch.received()
+                subprocess.run([*client.enter, *argv], cwd=checkout, env=environment, check=True)
+                print(f"{(switch.received() - before) / 1e9:.2f} GB came to the machines", flush=True)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(prog="python -m benchmarks.fetching_early", description=__doc__)
+    parser.add_argument("cases", nargs="+", help="as `benchmarks.main_job` takes them")
+    parser.add_argument("--checkouts", nargs="+", type=Path, default=[Path()], help="each with its .venv")
+    parser.add_argument("--machines", type=int, default=12, help="of one worker each")
+    parser.add_argument("--mb-s", type=float, default=40, help="of each machine, each way")
+    parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--dir", help="for the nodes' folders, such as /dev/shm")
+    parser.add_argument("--keep", action="store_true", help="that folder, for its logs")
+    asked = parser.parse_args()
+    if INSIDE not in os.environ:
+        again = [sys.executable, "-m", "benchmarks.fetching_early", *sys.argv[1:]]
+        os.execvpe("unshare", ["unshare", "--net", *again], os.environ | {INSIDE: "1", "no_proxy": "*"})
+    with folder(asked.dir, keep=asked.keep) as directory:
+        run(asked, directory / "cluster.toml")
+
+
+if __name__ == "__main__":
+    main()

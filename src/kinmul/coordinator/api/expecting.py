@@ -1,0 +1,46 @@
+"""The route by which a client says what job its uploads are for."""
+
+import asyncio
+
+from fastapi import APIRouter
+
+from kinmul.coordinator.api.cohorts import find_cohort, find_upload
+from kinmul.coordinator.expecting import Arriving
+from kinmul.coordinator.service import Caller, Served, Service
+from kinmul.ledger.records.upload_chunks import Upload
+from kinmul.protocol import models
+
+router = APIRouter(prefix="/v1", tags=["jobs"])
+
+
+@router.post("/expected-jobs", status_code=204)
+async def expect_job(asked: models.Expectation, user: Caller, service: Served) -> None:
+    """Lets the workers fetch their rows for a job while its cohorts are still being uploaded.
+
+    It promises nothing, and accepts no job. Call it every few seconds, with the chunks that were sent since.
+    A minute after the last call, the workers drop what they have fetched, unless a job has used that cohort.
+    """
+    job, herald = asked.job, service.runner.herald
+    sides = {each: await _arriving(service, user.name, each, sent) for each, sent in asked.sent.items()}
+    if not (herald.is_of_use and service.runner.ready):
+        return
+    if not (foresight := herald.recall(user.name, job)):
+        if not all(side.chunks for side in sides.values()):
+            return
+        a, b = [
+            sides[each].likely_facts()
+            if each in sides
+            else (await find_cohort(service, user.name, each)).facts
+            for each in (job.a, job.b or job.a)
+        ]
+        async with service.threads.held(None):
+            foresight = await herald.foresee(user.name, job, a, b)
+    await asyncio.gather(*(herald.tell(foresight, side) for side in sides.values()))
+
+
+async def _arriving(service: Service, user: str, upload_id: str, sent: list[int]) -> Arriving:
+    """A digest without counts is left out. It may only be claimed, and knowing a digest must open nothing."""
+    upload = await find_upload(service, user, upload_id)
+    noted = await service.ledger.upload_chunks.noted(upload.id, sent)
+    counted = sorted(each for each in noted if each.missing is not None)
+    return Arriving(Upload(user, upload.id, upload.samples, upload.markers), counted)
