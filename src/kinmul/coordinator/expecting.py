@@ -6,6 +6,7 @@ It meets the same workers because both steps go by shapes. See journal/fetching-
 
 import asyncio
 import contextlib
+import logging
 import statistics
 from dataclasses import dataclass, field
 from itertools import compress
@@ -30,6 +31,8 @@ from kinmul.protocol import models
 from kinmul.protocol.tasks import PROTOCOL, Expect
 from kinmul.scheduling.foresight import Foresight
 from kinmul.scheduling.placement import panel_of
+
+log = logging.getLogger(__name__)
 
 REMEMBERED = 64  # jobs. One that is forgotten is planned again
 TELLING_S = 1.0  # a worker that takes longer to hear of some chunks may fetch them only for the job
@@ -86,6 +89,9 @@ class Herald:
             return plan, predict(plan, census.capacity)
 
         plan, _ = await self._sampler.improve(job.screen, request, await planned(request), planned, census)
+        log.info(
+            "a job on %s is expected, with %d groups and blocks of %s", a.id, plan.groups, plan.block_shape
+        )
         workers = self._pool.views(self._pool.shortlist(panel_of(plan), plan.slots))
         if not any(each.live for each in workers):
             raise Unavailable("no worker is live")

@@ -6,6 +6,7 @@ with other workers it comes last. What it has fetched is dropped again unless a 
 
 import asyncio
 import contextlib
+import logging
 import time
 from collections import deque
 from collections.abc import Callable
@@ -20,10 +21,12 @@ from kinmul.worker.inputs.cache import DiskCache, stored_name
 from kinmul.worker.inputs.rows import Input, Inputs
 from kinmul.worker.resources.turns import Effort
 
+log = logging.getLogger(__name__)
+
 LAST_RANK = 1e12  # a job's rank is a time, in seconds since 1970
 AT_A_TIME = 32  # chunks, after which it looks again whether a job has come
 KEPT_S = 60.0  # after the last word about an upload
-CACHE_SHARE = 0.8  # for all uploads together. The rest is left to the chunks whose home this worker is
+CACHE_SHARE = 0.9  # for all uploads together, with the chunks of theirs whose home this worker is
 LOOK_S = 0.05
 
 
@@ -63,7 +66,9 @@ class Expectations:
 
     def job_came(self, *cohorts: CohortFacts) -> None:
         """From now on the job fetches for itself, and its chunks stay as any others do."""
-        for upload in filter(None, (self._uploads.get(each.id) for each in cohorts)):
+        for upload in filter(None, map(self._uploads.get, {each.id for each in cohorts})):
+            counts = upload.cohort.id, len(upload.fetched), len(upload.waiting)
+            log.info("a job for %s finds %d chunks fetched ahead, and %d not yet", *counts)
             upload.has_job = True
             upload.waiting.clear()
             upload.fetched.clear()
@@ -83,7 +88,10 @@ class Expectations:
 
     def _room_for(self, upload: _Upload) -> int:
         """The number of its chunks that may still be fetched."""
-        taken = sum(len(each.fetched) * each.chunk_bytes for each in self._uploads.values())
+        homes, taken = self._inputs.homes, 0.0
+        for each in self._uploads.values():
+            at_home = homes.count(count := len(each.digests)) * count / max(1, len(homes.pool))
+            taken += (len(each.fetched) + at_home) * each.chunk_bytes
         return max(0, int(CACHE_SHARE * self._disk.limit - taken) // upload.chunk_bytes)
 
     async def _fetch_some(self, upload: _Upload) -> None:
