@@ -77,6 +77,10 @@ BODIES = LARGEST | {
     "/uploads/u/ids": lambda: {"blocks": [noise(MOST_SENT_BYTES // MOST_BLOCKS)] * MOST_BLOCKS},
     "/uploads/u/urls": lambda: BATCH | {"sizes": [1 << 30] * models.MAX_BATCH},
     "/uploads": lambda: dict.fromkeys(["key", "parent", "append_to"], NAME),
+    "/expected-jobs": lambda: {
+        "job": {"a": NAME, "b": NAME},
+        "sent": dict.fromkeys([NAME, NAME[1:]], [LAST_TILE] * models.MAX_EXPECTED),
+    },
     "/cohorts/c": lambda: {"name": NAME},
     "/cohorts/c/ids": lambda: {"blocks": [LAST_TILE] * MOST_BLOCKS},
     "/jobs/j/ids": lambda: {"blocks": [LAST_TILE] * MOST_BLOCKS},

@@ -326,7 +326,7 @@ def _upload(
                 raise InterruptedError
             done[side] = chunks
             if announcer:
-                announcer.sent[side] = chunks
+                announcer.sent(side, chunks)
             if progress:
                 progress(sum(done), total)
             if sum(done) == total:  # now this process only waits for the service

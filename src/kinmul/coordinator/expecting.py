@@ -19,7 +19,7 @@ from kinmul.analyses.kinds import BY_KIND
 from kinmul.analyses.sampling import BITS, Sampling
 from kinmul.coordinator.plans import Planned
 from kinmul.coordinator.sampling import Sampler
-from kinmul.data.chunks import chunk_count
+from kinmul.data.chunks import chunk_count, digest
 from kinmul.engine.client import Engine
 from kinmul.errors import Unavailable
 from kinmul.ledger.records.upload_chunks import CountedChunk, Upload
@@ -51,7 +51,7 @@ class Arriving:
         missing = statistics.fmean(each.missing or 0 for each in self.chunks) * chunk_count(samples, markers)
         return CohortFacts(
             id=upload_id,
-            digest=upload_id,
+            digest=digest(upload_id.encode()),
             samples=samples,
             markers=markers,
             max_square_norm=max(each.max_square_norm or 0 for each in self.chunks),

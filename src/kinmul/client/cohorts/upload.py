@@ -40,6 +40,13 @@ LOOK_AGAIN_S = 10.0
 ANNOUNCERS = 3  # calls at once, so that one slow chunk does not keep the next from being confirmed
 ANNOUNCED = 256  # chunks in one call
 
+# Is told of an upload, and returns the order for its chunks. That may jump only from one `BATCH` to another.
+Began = Callable[[models.Upload], Sequence[int]]
+
+
+def _in_order(upload: models.Upload) -> Sequence[int]:
+    return range(upload.chunks)
+
 
 def upload(
     service: ServiceConnection,
@@ -49,12 +56,9 @@ def upload(
     shared: bool,
     progress: Progress | None,
     markers_of: models.CohortInfo | None = None,
-    began: Callable[[str], object] = lambda _: None,
+    began: Began = _in_order,
 ) -> models.CohortInfo:
-    """`markers_of` is a cohort that is known to have the source's marker labels, which are then not sent.
-
-    `began` is given the upload's ID.
-    """
+    """`markers_of` is a cohort that is known to have the source's marker labels, which are then not sent."""
     # Made first, so that a bad name or too many labels are refused before any chunk is sent.
     fields = {"name": name, "shared": shared, "markers_of": markers_of and markers_of.id}
     labels = labels_of(source, omit_markers=bool(markers_of))
@@ -138,7 +142,7 @@ class Uploader:
         source: Source,
         request: models.NewUpload,
         id_blocks: Sequence[bytes] = (),
-        began: Callable[[str], object] = lambda _: None,
+        began: Began = _in_order,
     ) -> None:
         self._service, self._source, self._request, self._began = service, source, request, began
         self._spans, self._id_blocks = list(source.spans()), id_blocks
@@ -158,7 +162,6 @@ class Uploader:
     def finish(
         self, upload: models.Upload, completion: models.Completion, progress: Progress | None
     ) -> models.CohortInfo:
-        self._began(upload.id)
         try:
             ids.send(self._service, upload.id, completion.ids, self._id_blocks)
             self._send_all(upload, progress)
@@ -179,7 +182,13 @@ class Uploader:
 
     def _send_all(self, upload: models.Upload, progress: Progress | None) -> None:
         """Chunks that are not sent are still hashed: the service compares its own with this source's."""
-        sender = Sender(self._service, upload)
+        sender, order = Sender(self._service, upload), self._began(upload)
+        # A reader may take long to reach other rows, so it is asked for them a batch before each jump.
+        jumps = {
+            order[at - BATCH]: order[at]
+            for at in range(BATCH, len(order), BATCH)
+            if order[at] != order[at - 1] + 1
+        }
         staged, stored = set(upload.staged), set(upload.earlier.digests if upload.earlier else ())
         with closing(
             _Arrivals(self._service, upload.id, upload.earlier.id if upload.earlier else None)
@@ -194,9 +203,11 @@ class Uploader:
                     elif number not in staged and upload.chunks > 1:
                         arrivals.add(number, digest)
                 sender.put_run(run)
+                if numbers[0] in jumps:
+                    self._packed(jumps[numbers[0]])
 
             with closing(sender):
-                self._for_each(sender, send, range(upload.chunks), progress)
+                self._for_each(sender, send, order, progress)
 
     def _send_again(self, upload: models.Upload, numbers: Sequence[int]) -> None:
         sender = Sender(self._service, upload)
