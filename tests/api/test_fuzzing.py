@@ -62,7 +62,8 @@ def fuzz(
     @settings(max_examples=EXAMPLES, derandomize=True)
     @given(case=cases, astray=st.booleans())
     def send(case: schemathesis.Case, astray: bool) -> None:
-        for part in (case.path_parameters, case.body):
+        job = case.body.get("job") if isinstance(case.body, dict) else None
+        for part in (case.path_parameters, case.body, job):
             if not astray and isinstance(part, dict):
                 part.update({name: things[name] for name in part.keys() & things.keys()})
         answer = case.call(
@@ -87,6 +88,8 @@ def test_no_request_makes_the_service_fail_or_hang(admin: Caller, ann: Caller, m
         named = things
         if operation.path.endswith("/derive"):
             named = things | derivation(fuzzer, things["a"])
+        if operation.path.endswith("/expected-jobs"):
+            named = things | {"sent": {fuzzer.stage(genotypes(3))[0]: [0]}}
         if operation.label == "DELETE /v1/uploads/{upload_id}":  # the other has been completed by now
             named = things | {"upload_id": fuzzer.begin(genotypes(2))["id"]}
         if operation.path.endswith(("/pairs", "/text")):

@@ -12,7 +12,7 @@ from kinmul.errors import Corrupt
 from kinmul.pool.spreading import Homes
 from kinmul.protocol.tasks import Address, Expect
 from kinmul.worker.inputs.cache import DiskCache
-from kinmul.worker.inputs.rows import Inputs
+from kinmul.worker.inputs.rows import TRANSFERS, Inputs
 from kinmul.worker.requests import expecting
 from tests.worker.test_fetching import Store, connect, joined, stack  # noqa: F401
 
@@ -90,6 +90,26 @@ async def test_it_fetches_nothing_while_it_has_a_job(start):
     tell(worker, range(COUNT))
     await has_looked_again(worker)
     assert not worker.store.reads
+    worker.has_jobs = False
+    await until(lambda: len(cached(worker)) == COUNT)
+
+
+async def test_a_job_that_comes_meanwhile_stops_it_and_it_goes_on_afterwards(start):
+    worker, may_send = start(), asyncio.Event()
+    get_chunk = worker.store.get_chunk
+
+    async def held_back(*request):
+        worker.has_jobs |= not may_send.is_set()
+        await may_send.wait()
+        return await get_chunk(*request)
+
+    worker.store.get_chunk = held_back
+    tell(worker, range(COUNT))
+    await until(lambda: worker.has_jobs)
+    await has_looked_again(worker)
+    may_send.set()
+    await has_looked_again(worker)
+    assert len(worker.store.reads) <= 2 * TRANSFERS
     worker.has_jobs = False
     await until(lambda: len(cached(worker)) == COUNT)
 

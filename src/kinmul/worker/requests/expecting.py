@@ -24,7 +24,7 @@ from kinmul.worker.resources.turns import Effort
 log = logging.getLogger(__name__)
 
 LAST_RANK = 1e12  # a job's rank is a time, in seconds since 1970
-AT_A_TIME = 32  # chunks, after which it looks again whether a job has come
+AT_A_TIME = 256  # chunks, so that several have the same home and can share a request
 KEPT_S = 60.0  # after the last word about an upload
 CACHE_SHARE = 0.9  # for all uploads together, with the chunks of theirs whose home this worker is
 LOOK_S = 0.05
@@ -100,8 +100,17 @@ class Expectations:
         upload.fetched.update(each for n in numbers if not self._holds(each := upload.digests[n]))
         routes = Routes(self._inputs.homes, self._name, len(upload.digests))
         source = Input(upload.cohort, upload.digests, routes, by_bands=True)
-        with contextlib.suppress(KinmulError):  # the job then fetches them
-            await self._inputs.prefetch(source, numbers, Effort(LAST_RANK))
+        fetching = asyncio.create_task(self._inputs.prefetch(source, numbers, Effort(LAST_RANK)))
+        try:
+            while not (fetching.done() or self._has_jobs()):
+                await asyncio.wait([fetching], timeout=LOOK_S)
+            if fetching.done():
+                with contextlib.suppress(KinmulError):  # the job then fetches them
+                    fetching.result()
+            elif not upload.has_job:
+                upload.waiting.extendleft(reversed(numbers))
+        finally:
+            fetching.cancel()
 
     def _holds(self, digest: str) -> bool:
         """Unlike `Inputs.has`, it takes over no file of a neighbour's."""
