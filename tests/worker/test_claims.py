@@ -18,7 +18,7 @@ def test_another_claim_of_the_same_epoch_starts_afresh(monkeypatch):
     monkeypatch.setattr(service, "JobTasks", tasks)
     monkeypatch.setattr(service, "JobContext", lambda job, epoch, *_: Mock(epoch=epoch))
     worker, made = service.Worker(Mock(), Mock(former=())), []
-    worker._equipment, plan = Mock(), msgspec.json.encode(PLAN)
+    worker._equipment, worker._expected, plan = Mock(), Mock(), msgspec.json.encode(PLAN)
     for owner in ("one", "one", "two"):
         assert worker._apply(owner, JobAssignment("job", 1, 0, 0, (), (), plan=plan, key=owner.encode()))
     assert [(job.coordinator, job.drop.called) for job in made] == [("one", True), ("two", False)]
