@@ -80,6 +80,6 @@ Cohorts with the same markers and no `--align` do not come through this code. Fo
 
 ## What is left
 
-- An indel that two files put at different positions of a repeat is filled, although she carries it. Only the reference genome could show that.
+- An indel that two files put at different positions of a repeat is left out. We first thought that only the genome could show it ([N2880](bugs/N2880-an-indel-in-a-repeat-is-filled.md)).
 - A marker is left out where her own line is unusable or spelt otherwise. That depends on her genotype, but her call there is unknown. Over 1% of respelt variants are refused.
 - A chromosome on which she has no variant at all is not filled.

@@ -10,28 +10,12 @@ from kinmul.analyses.review import small_groups
 from kinmul.analyses.steps import pca
 from kinmul.data.cohorts.sources import open_source
 from tests.genotypes.test_joint_files import people
-from tests.genotypes.test_matching import ALL, CARRIED, PANEL, beside_panel
 from tests.genotypes.writers import codes, write
 from tests.open_bugs.marker import BugShows, open_bug
 from tests.pc_relate.plain import kinships
 from tests.pc_relate.test_arithmetic import components_of
 from tests.steps.local import run
 from tests.steps.test_arrays import planned, two_populations
-
-
-@pytest.mark.parametrize("shift", [0, pytest.param(4, marks=open_bug("N2880"))])
-def test_an_indel_at_another_position_of_its_repeat_is_not_filled(tmp_path, shift):
-    """The genome reads GATATATC, and both files delete one AT."""
-
-    def with_deletion(data, offset):
-        return data.relabel(at, position=5000 + offset, counted="GATAT"[offset], other="GATATAT"[offset:][:3])
-
-    at = CARRIED[0]
-    her, panel = with_deletion(ALL.take([0]), shift).relabel(at, name="."), with_deletion(PANEL, 0)
-    found = beside_panel(tmp_path, her, panel).get(5000 - 100)
-    if found == 0:
-        raise BugShows("a carrier has 0/0")
-    assert found in (ALL.calls[0, at], None)
 
 
 @pytest.mark.parametrize("size", [4, pytest.param(260, marks=open_bug("N2881"))])

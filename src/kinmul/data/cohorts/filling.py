@@ -117,7 +117,8 @@ def absent_sites(side: Lines, other: Lines) -> tuple[list[int], list[int]]:
         for allele in line.counted.split(",")
     ]
     lines = [*zip(side.places, side.markers, strict=True), *split]
-    found = respelt(lines, [(other.places[at], other.markers[at]) for at in absent])
+    unlisted_lines = [(other.places[at], other.markers[at]) for at in absent]
+    found = respelt(lines, unlisted_lines, zip(other.places, other.markers, strict=True))
     return (
         [at for at, is_respelt in zip(absent, found, strict=True) if not is_respelt],
         [at for at, is_respelt in zip(absent, found, strict=True) if is_respelt],
@@ -149,7 +150,7 @@ def refuse_filling(
             "bad-input",
             f"{source.name} spells {len(spelt_otherwise):,} variants of {name} otherwise, such as "
             f"{other.markers[spelt_otherwise[0]]}, and --absent ref would take them for 0/0; split and trim "
-            "the alleles of both (`bcftools norm --atomize -f GENOME`)",
+            "the alleles of both, and left-align their indels (`bcftools norm --atomize -f GENOME`)",
         )
     if swapped:
         raise Refused(
