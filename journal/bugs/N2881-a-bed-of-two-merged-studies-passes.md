@@ -1,11 +1,26 @@
 # N2881: A `.bed` from a merge of two large studies passes without `--absent merged`
 
-Status: open. It is what the fix of N2807 left.
+Status: fixed, with a stated limit. It is what the fix of N2807 left.
 
-**How it shows.** Two joint files of 260 people each list only their variant sites, and are merged and converted to a `.bed`. With `--missing pairwise` it is accepted, and 1.2% of its calls, all 0/0, are read as missing. Rare alleles then seem commoner than they are.
+**How it showed.** Two joint files of 260 people each list only their variant sites, and are merged and converted to a `.bed`. With `--missing pairwise` it was accepted, and 1.2% of its calls, all 0/0, were read as missing.
 
-**Cause.** A `.bed` has no header that records the merge. Each study lacks a few of the other's markers, as two arrays would, and the search for merged groups does not notice it.
+**Cause.** A `.bed` has no header that records the merge. The search looked for groups of up to 100 samples that lack over 5% of their calls, and a large study lacks few.
 
-**What was done.** [N2807's fix](N2807-a-merged-bed-of-over-500-passes.md) catches merges of small groups, and any merge that a header records. `--absent merged` gives the right calls.
+**Fix.** No group needs to be found. A variant with one carrier was in one file, so it is missing in all others, while two carriers can be in two files. So in a merge, the rare markers with the most 0/0 calls all have two carriers.
+Fisher's exact test must put that under one in a million, and the file is then asked for its word. The test uses only each marker's counts, so it does not depend on the studies' sizes or order. An upload counts while it reads,
+and stops counting as soon as no rare markers are left.
 
-**Test.** `test_a_bed_from_a_merge_of_studies_needs_its_word` in `tests/open_bugs/test_silent_errors.py`.
+| tried | what it gave |
+| --- | --- |
+| ask for the word whenever calls are missing | Not built. Every array would be asked |
+| Chernoff's bound in place of the exact test | It missed the case above, which has only about 40 markers with one carrier |
+| allow 5% of strays, whatever the failed calls | It found no merge with 10% of failed calls, where a fifth of the pairs of carriers lose one. The allowance now follows the best called markers |
+| Chao's bound among the best called markers | Not built. Relatives share their rare variants, so a family study on two arrays would be asked |
+
+At 6,000 and 30,000 sites with frequencies down to 1 in 10,000, eight kinds of merge from 2 x 3 to 2 x 1,000 people were all found with up to 1% of failed calls, and 11 of the 16 with 10%. The earlier search still runs beside it.
+Of 1,500 simulated cohorts of arrays and joint files, 28 were asked needlessly. In 27 of those, every sample had an exact duplicate. A false alarm costs `--absent missing`.
+
+**The limit.** If the rare variants were filtered out after the merge, each study lacks some markers and has a carrier at every other. Two arrays without their monomorphic markers give the same bytes, and need the other word.
+A study of 20 beside one of 500 was missed by this test if its file had few markers with one carrier. A cohort that is already stored is not examined again unless a tenth of its calls are missing.
+
+**Test.** `tests/genotypes/test_merged_studies.py`.

@@ -6,6 +6,7 @@ samples. journal/absent-sites.md has the measurements behind the thresholds.
 
 import math
 import re
+import threading
 from collections.abc import Iterable, Iterator
 from dataclasses import replace
 from itertools import islice
@@ -23,7 +24,7 @@ from kinmul.data.cohorts.source import Source
 from kinmul.data.cohorts.view import View
 from kinmul.data.endings import FROM_CALLERS
 from kinmul.data.labels import SourceLabels
-from kinmul.data.packing import MISSING, count_by_sample
+from kinmul.data.packing import MISSING, count_by_marker, count_by_sample
 from kinmul.data.rows import transposed
 from kinmul.data.tallies import HETS, MISSED, SKIPPED, WEIGHED
 
@@ -52,14 +53,26 @@ def says_so(path: Path) -> bool:
 
 
 class SampleCounts:
-    """Counts each sample's calls as its row is read, so that an upload needs no pass for that alone."""
+    """Counts each sample's calls as its row is read, so that an upload needs no pass for that alone.
+
+    It counts each marker's too, for as long as enough markers may turn out to have one carrier or two.
+    """
 
     def __init__(self, source: Source) -> None:
         self._source, self._counts = source, np.zeros((source.samples, 4), np.int64)
+        self._lock, self._by_marker = threading.Lock(), np.zeros((source.markers, 4), np.int64)
+        self._has_rare_markers = True
 
     def read(self, lo: int, hi: int) -> Packed:
-        rows = self._source.read(lo, hi)
-        self._counts[lo:hi] = count_by_sample(rows, self._source.markers)
+        rows, markers = self._source.read(lo, hi), self._source.markers
+        counts = count_by_sample(rows, markers)
+        with self._lock:
+            is_new, self._counts[lo:hi] = ~self._counts[lo:hi].any(axis=1), counts
+        if self._has_rare_markers and is_new.any():
+            counts = count_by_marker(rows if is_new.all() else rows[is_new], markers)
+            with self._lock:
+                self._by_marker += counts
+                self._has_rare_markers = int(np.count_nonzero(_carriers(self._by_marker) <= 2)) >= _EVIDENCE
         return rows
 
     def can_wait(self) -> bool:
@@ -77,23 +90,31 @@ class SampleCounts:
         """Reads the chunks that have a row which has not been counted."""
         source, is_counted = self._source, self._counts.sum(axis=1) > 0
         spans = [(lo, hi) for lo, hi in source.spans() if not is_counted[lo:hi].all()]
-        for (lo, hi), counts in zip(spans, source.each_chunk(count_by_sample, spans), strict=True):
-            self._counts[lo:hi] = counts
+        list(replace(source, read=self.read).each_chunk(lambda *_: None, spans))
         return self._counts
+
+    def show_merged_studies(self) -> bool:
+        self.of_all()
+        return self._has_rare_markers and _lone_carriers_lack_zeros(self._by_marker)
 
 
 def seems_merged(source: Source, counts: SampleCounts | None = None) -> bool:
-    """Judges the samples that have many gaps, first by themselves and then in groups with the same gaps."""
+    """Judges the rarest markers, and then the samples with many gaps, alone and in groups with the same."""
     source = replace(source, labels=SourceLabels())
     if isinstance(source, View):  # which can be counted, but not read sample by sample
         by_marker = source.count_codes()
         if _have_no_zeros(by_marker.sum(axis=0), _EVIDENCE) or _gaps_replace_zeros(by_marker):
             return True
+        if _lone_carriers_lack_zeros(by_marker):
+            return True
         if source.samples > FEW:
             return _has_merged_group(source, np.arange(source.samples))
         by_sample = np.array([_count(source, [row]).sum(axis=0) for row in range(source.samples)])
     else:
-        by_sample = (counts or SampleCounts(source)).of_all()
+        counts = counts or SampleCounts(source)
+        if counts.show_merged_studies():
+            return True
+        by_sample = counts.of_all()
     rows = np.flatnonzero(by_sample[:, MISSING] >= _MANY_GAPS * source.markers)
     return len(rows) > 0 and (
         _have_no_zeros(by_sample.sum(axis=0), _EVIDENCE)
@@ -105,6 +126,40 @@ def seems_merged(source: Source, counts: SampleCounts | None = None) -> bool:
 
 def _count(source: Source, rows: Iterable[int]) -> Counts:
     return source.take_samples(sorted(rows)).count_codes()
+
+
+def _carriers(by_marker: Counts) -> Counts:
+    return np.asarray(by_marker[:, 1] + by_marker[:, 2])
+
+
+def _lone_carriers_lack_zeros(by_marker: Counts) -> bool:
+    """Whether the markers with one carrier never have as many 0/0 calls as some with two carriers have.
+
+    In a merge, a variant with one carrier was in one file, so only that file's samples can be 0/0. Two
+    carriers can be in two files. That holds for files of any size. Failed calls and arrays take no notice of
+    the carriers. Even an array of common markers leaves over a tenth as many with one carrier as with two,
+    since that ratio is 2 / (the expected carriers), and with 20 of those no marker has only two.
+    """
+    carriers = _carriers(by_marker[by_marker[:, 0] > 0])
+    rare = by_marker[np.isin(_carriers(by_marker), (1, 2))]
+    never, once = (np.count_nonzero(carriers == count) for count in (0, 1))
+    if len(rare) < _EVIDENCE or never >= once:  # a merge has no marker without a carrier
+        return False
+    # For each number of 0/0 calls, the markers that have at least so many, and those with one carrier.
+    rare = rare[np.argsort(-rare[:, 0])]
+    both = 1 + np.flatnonzero(np.diff(rare[:, 0], append=-1))
+    lone = np.cumsum(_carriers(rare) == 1)[both - 1]
+    # One of two carriers may have failed. The best called markers show how often that happens at the least.
+    failing = np.quantile(by_marker[:, MISSING], 0.1) / by_marker[0].sum()
+    are_strays = lone <= np.minimum(_STRAY + 2 * failing, lone[-1] / len(rare) / 2) * both
+    factorials = np.log(np.arange(len(rare) + 1).clip(1)).cumsum()
+
+    def ways(among: Counts, chosen: Counts) -> NDArray[np.float64]:
+        return np.asarray(factorials[among] - factorials[chosen] - factorials[among - chosen])
+
+    # The logarithm of a bound on the chance of so few, at any of those numbers, by Fisher's exact test.
+    chance = ways(both, lone) + ways(len(rare) - both, lone[-1] - lone) - ways(both[-1], lone[-1])
+    return bool((are_strays & (chance + np.log((1 + lone) * len(both)) < math.log(1e-6))).any())
 
 
 def _have_no_zeros(counts: Counts, evidence: int = _AMPLE_EVIDENCE) -> bool:
