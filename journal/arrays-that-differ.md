@@ -35,7 +35,7 @@ A false alarm costs a marker's loading, which loses precision and moves nobody. 
 
 **That false alarm was underrated.** A testing model added nine samples of low coverage to 600. Each became a strong component, a marker kept its loading only if all nine had it, and projections were noise.
 Counting a component's carriers would not have helped a real group of low coverage. A floor on the markers that are left would have failed two large arrays with a small overlap. What marks an array is that its samples
-lack the *same* markers, and the variance of the sums between markers measures how many do. A test now counts only from ten of them. An ancestry of fewer on a small array keeps the old fault ([N2882](bugs/N2882-a-tiny-ancestry-on-a-small-array-is-misplaced.md)).
+lack the *same* markers, and the variance of the sums between markers measures how many do. A test now counts only from ten of them. An ancestry of fewer on a small array kept the old fault, so [that rule was replaced](which-markers-an-ancestry-lacks.md).
 Two ancestries of 1,000 that lack 2% and 15% of their calls at random, or 2% and 40%, keep all 20,000 loadings.
 
 A minority of 30 at 4,000 markers is still projected 7% too near to the others. That is the shrinking of any projection: its training samples fit their own noise.

@@ -6,6 +6,6 @@ Status: fixed. Found by a testing model.
 
 **Cause.** [N2857's fix](N2857-project-misplaces-an-ancestry-of-a-small-array.md) took each outlier's component for an ancestry that lacks markers.
 
-**Fix.** A component takes loadings away only if about ten samples or more lack the same markers. See [Arrays that differ](../arrays-that-differ.md).
+**Fix.** A component takes loadings away only if about ten samples or more lack the same markers. See [Arrays that differ](../arrays-that-differ.md). [A rule without that floor](../which-markers-an-ancestry-lacks.md) has replaced it.
 
 **Test.** `test_samples_that_lack_their_own_markers_take_away_no_loading` in `tests/steps/test_arrays.py`.

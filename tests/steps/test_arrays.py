@@ -1,10 +1,15 @@
 """A PCA of arrays that differ by ancestry, or that share few markers."""
 
+from pathlib import Path
+
 import numpy as np
 import pytest
 
 from kinmul.analyses.steps import pca
 from kinmul.analyses.steps.interface import NoAnswer
+from kinmul.analyses.steps.standardised import unfolded
+from kinmul.client.verify import pca_verification
+from kinmul.data.cohorts.sources import open_source
 from tests.steps.local import Pca, run
 
 
@@ -30,6 +35,60 @@ def test_an_ancestry_that_trained_on_a_small_array_is_projected_onto_itself(size
     others, own, projected = (each.mean() for each in np.split(answer.by_sample[:, 1], [first, end]))
     assert (projected - others) / (own - others) == pytest.approx(1, abs=pca.MOST_MISPLACEMENT)
     assert np.array_equal(np.isnan(answer.by_marker[:, 0]), np.arange(12_000) >= 4000)
+
+
+def share_of_the_way(calls, components, end):
+    """The last twenty do not train, and belong with the training samples from the hundredth on."""
+    scores = run(planned(components, np.arange(len(calls)) < end), calls).by_sample[:, 1]
+    others, own, projected = (each.mean() for each in np.split(scores, [100, end]))
+    return (projected - others) / (own - others)
+
+
+@pytest.mark.parametrize("components", [2, 10])
+@pytest.mark.parametrize(("size", "failed"), [(2, 0), (8, 0), (8, 0.4), (14, 0.2), (20, 0.5), (40, 0.4)])
+def test_a_small_ancestry_on_a_small_array_is_projected_as_if_it_had_all_markers(size, failed, components):
+    """N2882. Even with all markers, a projection falls short by what few samples fit of their own noise."""
+    calls, end = two_populations([100, size + 20], 8000, 0.4), 100 + size
+    calls[100:end][np.random.default_rng(1).random((size, 8000)) < failed] = calls[0, 0] = 3
+    with_all_markers = share_of_the_way(calls, components, end)
+    calls[100:end, 4000:] = 3
+    assert with_all_markers > 0.85
+    assert share_of_the_way(calls, components, end) == pytest.approx(with_all_markers, abs=0.05)
+
+
+def test_single_samples_take_away_no_loading_even_if_they_lack_the_same_markers():
+    calls, rng = two_populations([200, 40], 6000, 0.1), np.random.default_rng(1)
+    haploid = 2 * (rng.random((9, 6000)) < calls[:9] / 2)
+    calls[:9] = np.where(rng.random((9, 6000)) < rng.beta(1.4, 0.6, 6000), 3, haploid)
+    assert not np.isnan(run(planned(10, np.ones(240, bool)), calls).by_marker).any()
+
+
+def uneven_cohort(seed):
+    """Up to four ancestries of any size, which differ in their arrays, failed calls and ploidy."""
+    rng = np.random.default_rng(seed)
+    common, sizes = rng.uniform(0.05, 0.95, 3000), [80, *rng.choice([2, 5, 12, 60], rng.integers(1, 4))]
+    groups = []
+    for size in sizes:
+        calls = rng.binomial(2, rng.beta(4 * common, 4 * (1 - common)), (size + 3, 3000))
+        calls = 2 * rng.binomial(1, calls / 2) if rng.random() < 0.2 else calls
+        calls[rng.choice([3, 3 + size // 2]) :, rng.choice([1000, 2900, 3000]) :] = 3
+        calls[rng.random(calls.shape) < rng.choice([0.001, 0.02, 0.4])] = 3
+        groups.append(calls)
+    trains = np.concatenate([np.arange(size + 3) >= 3 for size in sizes])
+    return np.vstack(groups).astype(np.uint8), trains, int(rng.choice([1, 3, 6]))
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_verify_finds_the_same_loadings(seed):
+    calls, trains, components = uneven_cohort(seed)
+    answer = run(analysis := planned(components, trains), calls)
+    scores, loadings, values = (
+        each[:, 1:].astype(float) for each in (answer.by_sample, answer.by_marker, answer.summary)
+    )
+    numbers = scores, unfolded(answer.by_marker[:, 0]), loadings, values[0]
+    saved = pca_verification.Saved([], None, *numbers, trains, {}, analysis.version, False)
+    source = open_source(np.where(calls == 3, -1, calls.astype(np.int8)), missing="pairwise")
+    pca_verification.compare(Path("saved"), saved, source, None)
 
 
 @pytest.mark.parametrize("on_small_array", [0, 0.5])

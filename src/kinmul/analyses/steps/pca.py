@@ -15,7 +15,6 @@ would place samples too near to zero.
 """
 
 import math
-from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import cached_property
 from typing import Self
@@ -29,7 +28,6 @@ from kinmul.analyses.grm import HAPLOID_CALLS
 from kinmul.analyses.review import too_few_to_place
 from kinmul.analyses.steps import (
     ancestry,
-    called_fit,
     lanczos,
     pair_counts,
     representative,
@@ -38,6 +36,7 @@ from kinmul.analyses.steps import (
 )
 from kinmul.analyses.steps.interface import Analysis, Answer, Genotypes, MatrixStep, NoAnswer, Steps
 from kinmul.analyses.steps.marker_subset import at_markers, spread
+from kinmul.analyses.steps.representative import MOST_MISPLACEMENT, can_fit
 from kinmul.analyses.steps.standardised import ABOVE_NOISE, Standardised
 from kinmul.arithmetic.thin import dense
 from kinmul.arithmetic.thin.dense import Matrix, Vectors
@@ -60,9 +59,9 @@ FITTING_LOADINGS = 5  # of `Pca`. Version 4 did not test `MOST_MISPLACEMENT`
 # Of `Pca`. Version 5 took two samples that share no marker to be unrelated, and gave each marker a plain sum.
 SHARING_MARKERS = 6
 # Of `Pca`. Version 6 gave loadings to markers that an ancestry lacks, and never tested overlaps for noise.
-REPRESENTING = 7
-MOST_MISPLACEMENT = 0.05  # of a component's length, by which the training samples' projections may miss it
-MOST_MISPLACEMENT_OF_NOISE = 0.5  # of one that does not stand out, which they miss by the share missing
+# No release planned version 7.
+REPRESENTING = 8
+MOST_MISPLACEMENT_OF_NOISE = 0.5  # of a weak component, which projections miss by the share missing
 # Each missing call adds a rounding error to a sample's sum, and the sum is divided by its call rate. So if
 # a sample has a lower rate than this, what rounding leaves is multiplied too.
 FEW_CALLS = 0.05
@@ -179,7 +178,7 @@ class Pca(Analysis, frozen=True, tag="pca"):
 
     @property
     def protocol(self) -> int:
-        return 21 if self.version >= REPRESENTING else super().protocol
+        return 21 if self.version > SHARING_MARKERS else super().protocol
 
     def trains(self, samples: int) -> NDArray[np.bool_]:
         if self.training is None:
@@ -196,7 +195,9 @@ class Pca(Analysis, frozen=True, tag="pca"):
 
     def planes(self, over: Over, *, has_missing: bool) -> tuple[Plane, ...]:
         once: tuple[Plane, ...] = ("heterozygous",) if has_missing and over == "markers" else ()
-        return standardised.planes_of(has_missing) + once * (not self.keeps_matrix)
+        return standardised.planes_of(has_missing) + once * (
+            not self.keeps_matrix or self.version >= REPRESENTING
+        )
 
     def steps(self, genotypes: Genotypes, numbers: Vectors | None) -> Steps[Answer]:
         if self.version < SHARING_MARKERS or not genotypes.has_missing:
@@ -277,27 +278,24 @@ class Pca(Analysis, frozen=True, tag="pca"):
         """Returns other loadings `_with_projections`, or None if the plain sums misplace nobody."""
         count, calls = int(trains.sum()), np.rint(rates * genotypes.markers).astype(np.int64)
         misplaces = self.version >= FITTING_LOADINGS and _misplaces(genotypes, found, trains, rates)
-        fits, factors, one_sided, means = np.ones(genotypes.markers, bool), np.ones(1), 0, None
+        fits, factors, one_sided, is_strong = np.ones(genotypes.markers, bool), np.ones(1), False, None
         if training_calls is not None:
-            fits, factors = _can_fit(training_calls), _evening_factors(training_calls)
+            fits, factors = can_fit(training_calls), _evening_factors(training_calls)
             misplaces = misplaces or (yield from _has_unusual_markers(calls, training_calls))
         if training_calls is not None and self.version >= REPRESENTING:
-            is_strong = np.isin(
-                np.arange(self.components), list(_outstanding(genotypes, found, trains, rates))
-            )
-            represent = yield from representative.markers(
-                found.vectors[is_strong], trains, training_calls, rates
-            )
-            fits, one_sided = fits & represent, int(np.count_nonzero(~represent))
-            if one_sided > MOST_MISPLACEMENT * genotypes.markers:
-                misplaces, means = True, is_strong * dense.total(found.vectors.T.astype(float)) / count
+            is_strong = is_shared = _outstanding(genotypes, found, trains, rates)
+            if misplaces and is_strong.any():
+                is_shared = is_strong & (yield from _shared(genotypes, frequencies, found, trains, rates))
+            ancestries = found.vectors[is_shared]
+            represent, together = yield from representative.markers(ancestries, trains, training_calls)
+            fits, one_sided, misplaces = fits & represent, not represent.all(), misplaces or together
         if not fits.any():
             raise NoAnswer(
                 "no marker is called in all ancestries alike, so no sample could be projected; analyse each "
                 "array by itself with --keep, or impute the missing calls"
             )
         if misplaces and count > 1 + self.components:  # or a regression has too few samples
-            better = self._fit(_only(fits, genotypes), frequencies[fits], found, trains, means)
+            better = self._fit(_only(fits, genotypes), frequencies[fits], found, trains, is_strong)
         elif one_sided or (factors != 1).any():
             evened = np.asarray(found.loadings * factors, np.float32).compress(fits, axis=1)
             better = _with_projections(_only(fits, genotypes), frequencies[fits], evened)
@@ -312,35 +310,36 @@ class Pca(Analysis, frozen=True, tag="pca"):
         frequencies: Vectors,
         found: "_Found",
         trains: NDArray[np.bool_],
-        means: Matrix | None,
+        is_strong: NDArray[np.bool_] | None,
     ) -> Steps[tuple[Vectors, Matrix, NDArray[np.int64]]]:
-        """Fits the loadings, and returns them `_with_projections`, which are centred on any `means`."""
-        rates = yield from standardised.call_rates(genotypes)
-        z = Standardised(genotypes, frequencies, fine=_has_few_calls(rates))
-        loadings = yield from self._fitted_loadings(genotypes, z, found, trains, rates)
-        if means is not None:
-            frequencies, loadings = representative.recentred(frequencies, loadings, means)
-        return (yield from _with_projections(genotypes, frequencies, loadings))
-
-    def _fitted_loadings(
-        self, genotypes: Genotypes, z: Standardised, found: "_Found", trains: NDArray[np.bool_], rates: Matrix
-    ) -> Steps[Vectors]:
-        """Each marker's slopes, scaled so that the training samples' projections lie as far out as they do.
+        """Returns each marker's slopes, `_with_projections` that lie as far out as the training samples do.
 
         A sum grows with the marker's call rate, so it would place a smaller array's samples too far out.
+        The frequencies are fitted too, and centre the strong components. Earlier versions name none.
         """
+        rates = yield from standardised.call_rates(genotypes)
         vectors = np.zeros((self.components, genotypes.samples), np.float32)
-        vectors[:, trains] = found.vectors
-        regression = self._regression()
-        model = yield from regression.regressed(genotypes, z.frequencies, trains, vectors)
+        vectors[:, trains] = own = found.vectors
+        model = yield from self._regression().regressed(genotypes, frequencies, trains, vectors)
+        if is_strong is not None:
+            frequencies = representative.near(frequencies, model.by_marker[:, 0].astype(float) / 2)
+        z = Standardised(genotypes, frequencies, fine=_has_few_calls(rates))
         slopes = np.asarray(model.by_marker.T[1:] * z.weights, np.float32)
         placed = np.nan_to_num((yield from _projected(z, slopes, rates))[:, trains])
-        if not ((lengths := dense.total((placed * found.vectors).T)) > 0).all():
+        lengths = dense.total((placed * own).T)
+        if is_strong is not None:
+            count = own.shape[1]
+            means, centres = (is_strong * dense.total(each.T.astype(float)) / count for each in (own, placed))
+            lengths = (lengths - count * means * centres) / (1 - count * means * means)
+        if not (lengths > 0).all():
             raise NoAnswer(
                 f"component {lengths.argmin() + 1} shows which calls are missing, and not the genotypes; ask "
                 "for fewer components, or drop markers with --geno"
             )
-        return np.asarray(slopes / lengths[:, None], np.float32)
+        loadings = np.asarray(slopes / lengths[:, None], np.float32)
+        if is_strong is not None:
+            frequencies, loadings = representative.recentred(frequencies, loadings, means - centres / lengths)
+        return (yield from _with_projections(genotypes, frequencies, loadings))
 
     def _regression(self) -> ancestry.Regression:
         """A column of its steps takes about twice the memory of one of the search's."""
@@ -559,19 +558,6 @@ def _with_unknown(by_marker: Vectors, known: NDArray[np.bool_]) -> Vectors:
     return whole.T
 
 
-def _can_fit(training_calls: NDArray[np.int64]) -> NDArray[np.bool_]:
-    """Whether each marker has enough training samples for a fitted loading.
-
-    With n of them, the regression's ridge leaves about n / (n + RIDGE) of a slope. The loadings are scaled
-    to suit the marker of the median call, so another marker may fall short of it by `MOST_MISPLACEMENT`.
-    Leaving a marker out costs a projection some precision, but does not move it on average.
-    """
-    ordered = np.sort(training_calls)
-    usual = int(ordered[np.searchsorted(2 * ordered.cumsum(), ordered.sum())])
-    own, of_usual = training_calls * (usual + called_fit.RIDGE), usual * (training_calls + called_fit.RIDGE)
-    return np.asarray(100 * (of_usual - own) <= round(100 * MOST_MISPLACEMENT) * of_usual)
-
-
 def _evening_factors(training_calls: NDArray[np.int64]) -> Matrix:
     """What to multiply each summed loading by, so that no choice of markers can misplace a sample.
 
@@ -597,20 +583,36 @@ def _has_few_calls(rates: Matrix) -> bool:
     return bool(((rates > 0) & (rates < FEW_CALLS)).any())
 
 
+def _noise(genotypes: Genotypes, found: _Found, trains: NDArray[np.bool_], rates: Matrix) -> Matrix:
+    """For each component, the largest eigenvalue that chance gives at the call rates of its carriers."""
+    called = (genotypes.markers / dense.total(np.square(each) / rates[trains]) for each in found.vectors)
+    return np.array([standardised.largest_by_chance(int(trains.sum()), float(each)) for each in called])
+
+
 def _outstanding(
     genotypes: Genotypes, found: _Found, trains: NDArray[np.bool_], rates: Matrix, factor: float = ABOVE_NOISE
-) -> Iterator[int]:
-    """The numbers of the components that stand out from the noise that the call rates give."""
-    for number, (vector, value) in enumerate(zip(found.vectors, found.pairs.values, strict=True)):
-        called = genotypes.markers / dense.total(np.square(vector) / rates[trains])  # by those who carry it
-        if value > factor * standardised.largest_by_chance(len(vector), float(called)):
-            yield number
+) -> NDArray[np.bool_]:
+    """Whether each component stands out from the noise."""
+    return np.asarray(found.pairs.values > factor * _noise(genotypes, found, trains, rates))
+
+
+def _shared(
+    genotypes: Genotypes, frequencies: Vectors, found: _Found, trains: NDArray[np.bool_], rates: Matrix
+) -> Steps[NDArray[np.bool_]]:
+    """Whether each component would still stand out if every sample had a stranger's 1 on the diagonal.
+
+    If not, it shows single samples, such as pseudo-haploid ones, and nobody else can lie along it.
+    """
+    squares = yield from Standardised(genotypes, frequencies).squares()
+    excess = squares[trains] / (genotypes.markers * rates[trains]) - 1
+    own = np.array([dense.total(np.square(vector, dtype=float) * excess) for vector in found.vectors])
+    return np.asarray(found.pairs.values - own > ABOVE_NOISE * _noise(genotypes, found, trains, rates))
 
 
 def _misplaces(genotypes: Genotypes, found: _Found, trains: NDArray[np.bool_], rates: Matrix) -> bool:
     """Whether the summed loadings miss a component."""
-    limits = np.full(len(found.vectors), MOST_MISPLACEMENT_OF_NOISE)
-    limits[list(_outstanding(genotypes, found, trains, rates))] = MOST_MISPLACEMENT
+    is_strong = _outstanding(genotypes, found, trains, rates)
+    limits = np.where(is_strong, MOST_MISPLACEMENT, MOST_MISPLACEMENT_OF_NOISE)
     pairs = zip(found.scores, found.vectors, strict=True)
     misses = np.sqrt([dense.total(np.square(placed[trains] - vector)) for placed, vector in pairs])
     return bool((misses > limits).any())
@@ -632,7 +634,7 @@ def _require_large_overlaps(
 ) -> Steps[None]:
     """Fails the job if a component that looks strong may be the chance of pairs that share few markers."""
     least_shared = 2 * rates[trains].min() - 1  # as a share of the markers, which bounds the noise's rise
-    suspects = list(_outstanding(genotypes, found, trains, rates, FAR_ABOVE_NOISE))
+    suspects = np.flatnonzero(_outstanding(genotypes, found, trains, rates, FAR_ABOVE_NOISE)).tolist()
     if not suspects or least_shared * FAR_ABOVE_NOISE >= ABOVE_NOISE:
         return
     chance = yield from shared_markers.chance_of_overlaps(trains, width)
@@ -657,7 +659,7 @@ def _require_little_distortion(
     genotypes: Genotypes, found: _Found, trains: NDArray[np.bool_], rates: Matrix
 ) -> Steps[None]:
     """Of the components that stand out from the noise. The others have no direction to distort."""
-    for number in _outstanding(genotypes, found, trains, rates):
+    for number in np.flatnonzero(_outstanding(genotypes, found, trains, rates)).tolist():
         distortion = yield from pair_counts.distortion(genotypes, found.vectors[number], trains, rates)
         if distortion > MOST_DISTORTION:
             raise NoAnswer(

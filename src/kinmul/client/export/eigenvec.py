@@ -14,7 +14,8 @@ import numpy as np
 
 from kinmul.analyses.review import too_few_to_place
 from kinmul.analyses.steps.interface import as_codes, from_packed_codes
-from kinmul.analyses.steps.pca import MOST_COMPONENTS, MOST_MISPLACEMENT, SHARING_MARKERS, Pca
+from kinmul.analyses.steps.pca import MOST_COMPONENTS, SHARING_MARKERS, Pca
+from kinmul.analyses.steps.representative import MOST_MISPLACEMENT
 from kinmul.analyses.steps.standardised import folded, unfolded
 from kinmul.arithmetic.thin.dense import Matrix, Vectors
 from kinmul.client.export.destinations import check_file, open_text, sidecar, together

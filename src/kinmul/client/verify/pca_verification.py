@@ -35,8 +35,9 @@ _FEW_CALLS = 0.05  # a call rate. Dividing by less magnifies the rounding of flo
 _ABOVE_NOISE = 1.25  # times the largest eigenvalue of strangers, from which a component stands out
 _MOST_MISPLACEMENT = 0.05, 0.5  # of its length, and of another's, beyond which loadings are fitted
 _MARKING = 6  # the first version that marks the markers without a loading
-_REPRESENTING = 7  # the first that gives no loading to a marker that an ancestry lacks
+_REPRESENTING = 8  # the first that gives no loading to a marker that an ancestry lacks
 _RIDGE = 4  # samples, by which the regression shrinks a slope
+_RAREST = 127 * 0x010101  # the weight of a call at the marker that has the fewest
 _BAND = 4096  # samples
 _OTHER_SWEEPS = 9  # at most, beside those of the search for an omitted component
 
@@ -91,7 +92,7 @@ def read(path: Path, source: Source, onto: Path | None, reading: Reading) -> tup
 def compare(path: Path, saved: Saved, source: Source, progress: Progress | None) -> None:
     """Raises `Corrupt` unless the saved numbers are right."""
     if saved.version is None and saved.values is not None:
-        for version in (_REPRESENTING, 2) if np.isnan(saved.frequencies).any() else (2,):
+        for version in _REPRESENTING, 2:
             with contextlib.suppress(Corrupt):
                 compare(path, replace(saved, version=version), source, progress)
                 return
@@ -211,7 +212,7 @@ def _spans(cohort: "_Cohort", designs: Floats, trains: NDArray[np.bool_], versio
         values, mixtures = np.linalg.eigh(basis[trains].T @ (images := matrix.times(basis[trains])))
         values, scores, images = values[:0:-1], basis @ mixtures[:, :0:-1], images @ mixtures[:, :0:-1]
         loadings, _ = matrix.loadings(scores[trains], values, version)
-        projected = _Cohort(source, matrix.centres, None).project(loadings)[others]
+        projected = cohort.with_frequencies(matrix.centres).project(loadings)[others]
         is_placed = ~np.isnan(projected[:, 0])
         if (
             _near(images / values, scores[trains], TOLERANCE)  # mixing close components adds their residuals
@@ -246,14 +247,17 @@ class _Relationships:
         From the version `_MARKING` on, some may be NaN.
         """
         cohort, count, summed = self._cohort, len(vectors), self.by_marker(vectors) / values
-        noise = np.square(1 + np.sqrt(count * (np.square(vectors) / self._calls).sum(axis=0)))
+        edge = _ABOVE_NOISE * np.square(1 + np.sqrt(count * (np.square(vectors) / self._calls).sum(axis=0)))
         misses = np.linalg.norm(self._projected(summed) - vectors, axis=0)
-        limits = np.where(values > _ABOVE_NOISE * noise, *_MOST_MISPLACEMENT)
+        limits = np.where(values > edge, *_MOST_MISPLACEMENT)
         called, marks = cohort.totals_among(self._trains)[0], version >= _MARKING
-        is_strong = (values > _ABOVE_NOISE * noise) & (version >= _REPRESENTING)
-        lacked = self._lacked(vectors[:, is_strong], called)
         misplaces = (misses > limits).any() or (marks and _has_unusual_markers(cohort, called))
-        misplaces |= lacked.mean() > _MOST_MISPLACEMENT[0]
+        is_strong = is_shared = (values > edge) & (version >= _REPRESENTING)
+        if misplaces and is_strong.any():
+            excess = cohort.squares()[self._trains] / self._calls[:, 0] - 1
+            is_shared = is_strong & (values - excess @ np.square(vectors) > edge)
+        lacked, together = self._lacked(vectors[:, is_shared], called)
+        misplaces |= together
         if not misplaces or count <= 1 + len(values):
             unusual = marks & (20 * np.abs(called * len(called) - called.sum()) > called.sum())
             if unusual.any() or lacked.any():
@@ -266,33 +270,38 @@ class _Relationships:
         )
         weights[self._trains] = basis / basis[0, 0]
         fits = (_have_enough(called) & ~lacked) | (not marks)
-        variances = (2 * cohort.frequencies * (1 - cohort.frequencies))[fits]
-        slopes = np.full((len(fits), len(values)), np.nan)
-        slopes[fits] = ancestry.fit(cohort.at(fits).source, weights)[1:].T
-        slopes[fits] /= np.sqrt(np.where(variances > 0, variances, np.inf))[:, None]
-        slopes /= np.nansum(cohort.project(slopes)[self._trains] * vectors, axis=0)
-        if lacked.mean() > _MOST_MISPLACEMENT[0]:
-            p, along = cohort.frequencies, is_strong * vectors.mean(axis=0) / np.nanmean(slopes**2, axis=0)
-            self.centres = (p - np.sqrt(p * (1 - p) / 2) * np.nan_to_num(slopes @ along)).clip(
-                p / 2, (1 + p) / 2
-            )
+        model, p = np.full((len(fits), 1 + len(values)), np.nan), cohort.frequencies
+        model[fits] = ancestry.fit(cohort.at(fits).source, weights).T
+        if version >= _REPRESENTING:
+            p = _moved(p, np.where(fits, model[:, 0] / 2, p))
+        slopes = model[:, 1:] / np.sqrt(np.where(p % 1, 2 * p * (1 - p), np.inf))[:, None]
+        placed = np.nan_to_num(cohort.with_frequencies(p).project(slopes)[self._trains])
+        centred = vectors - (means := is_strong * vectors.mean(axis=0))
+        lengths = (placed * centred).sum(axis=0) / np.square(centred).sum(axis=0)
+        slopes /= lengths
+        if version >= _REPRESENTING:
+            along = (means - is_strong * placed.mean(axis=0) / lengths) / np.nanmean(slopes**2, axis=0)
+            self.centres = _moved(p, p - np.sqrt(p * (1 - p) / 2) * np.nan_to_num(slopes @ along))
             slopes *= np.sqrt(self.centres * (1 - self.centres) / np.where(p % 1, p * (1 - p), 1))[:, None]
         return slopes, True
 
-    def _lacked(self, strong: Floats, called: Floats) -> NDArray[np.bool_]:
-        """Whether each marker's called training samples lie to one side of a component, or do not span it."""
+    def _lacked(self, strong: Floats, called: Floats) -> tuple[NDArray[np.bool_], bool]:
+        """Returns the markers that an ancestry lacks, and whether its samples lack the same ones."""
         if not strong.size:
-            return np.zeros(len(called), bool)
-        x, spread = strong * np.sqrt(len(strong)), np.zeros((len(self._trains), 2 * strong.shape[1]))
-        spread[self._trains] = both = np.hstack([x, x * x])
-        sums = sum(self._cohort.each(lambda rows, codes: recheck_pca.sums_over_calls(codes.T, spread[rows])))
-        gaps = sums / called[:, None] - both.mean(axis=0)
-        beyond_chance = np.abs(gaps) > 4 * np.outer(np.sqrt(1 / called - 1 / len(x)), both.std(axis=0))
-        rates = self._calls / len(called)
-        independently = (np.square(both - both.mean(axis=0)) * rates * (1 - rates)).sum(axis=0)
-        together = (gaps * called[:, None]).var(axis=0) > 10 * independently
-        shifts, excesses = np.hsplit(gaps * beyond_chance * together, 2)
-        return np.asarray(((np.abs(shifts) > 0.05) | (excesses < -0.25)).any(axis=1))
+            return np.zeros(len(called), bool), False
+        cohort, rarity = self._cohort, np.rint(_RAREST * called.min() / called)[:, None]
+        weights = recheck_pca.corner_weights(strong)
+        spread = np.zeros((len(self._trains), 2 * weights.shape[1]))
+        spread[self._trains] = np.hstack([weights, weights**2])
+        sums = sum(cohort.each(lambda rows, codes: recheck_pca.sums_over_calls(codes.T, spread[rows])))
+        rates, of_squares = np.hsplit(np.asarray(sums), 2)
+        parts = weights * cohort.sums_over_calls(rarity)[self._trains] / len(called)
+        means, members = parts.sum(axis=0), 1 / np.square(weights).sum(axis=0)
+        own_variances = (of_squares * rarity**2).mean(axis=0) - np.square(parts).sum(axis=0)
+        together = (rates * rarity).var(axis=0) - own_variances > _MOST_MISPLACEMENT[0] * means**2
+        beyond_chance = means / rarity - rates > np.sqrt(np.log(len(called)) / (2 * members))
+        enough = np.column_stack([_have_enough(each) for each in np.rint(members * rates.clip(0, 1)).T])
+        return np.asarray((~enough & (together | beyond_chance)).any(axis=1)), bool(together.any())
 
     def _projected(self, loadings: Floats) -> Floats:
         return np.asarray(self._cohort.times(loadings)[self._trains] / self._calls)
@@ -308,9 +317,13 @@ class _Relationships:
 
 def _has_unusual_markers(cohort: "_Cohort", called: Floats) -> bool:
     """Whether the mean of `called` over some sample's markers is over 5% from its mean over all."""
-    own = np.concatenate(list(cohort.each(lambda _, codes: recheck_pca.sums_over_calls(codes, called))))
-    usual = cohort.calls() * (called.sum() / len(called))
+    own, usual = cohort.sums_over_calls(called), cohort.calls() * (called.sum() / len(called))
     return bool((np.abs(own - usual) > _MOST_MISPLACEMENT[0] * usual).any())
+
+
+def _moved(frequencies: Floats, wanted: Floats) -> Floats:
+    """A frequency moves by at most half of its way to 0 or 1."""
+    return np.where(frequencies % 1, wanted.clip(frequencies / 2, (1 + frequencies) / 2), frequencies)
 
 
 def _have_enough(calls: Floats) -> NDArray[np.bool_]:
@@ -329,10 +342,8 @@ def _correction(
         packed = np.concatenate([source.packed(*span)[trains[slice(*span)]] for span in source.spans()])
         precision = np.dtype("f8" if _has_few_calls(calls[trains], source) else "f4")
         return _by_pairs(packed, cohort.frequencies, precision)
-    squares = np.concatenate(list(cohort.each(lambda _, codes: np.square(cohort.z(codes)).sum(axis=1))))
-    return partial(
-        np.multiply, (squares[trains] / calls[trains] * (1 - source.markers / calls[trains]))[:, None]
-    )
+    diagonal = cohort.squares()[trains] / calls[trains]
+    return partial(np.multiply, (diagonal * (1 - source.markers / calls[trains]))[:, None])
 
 
 def _has_few_calls(calls: NDArray[np.int64], source: Source) -> bool:
@@ -393,6 +404,17 @@ class _Cohort:
         some = self.at((called > 0) | (not known_only))
         some.frequencies = (copies / np.maximum(2 * called, 1))[some.chosen]
         return some
+
+    def with_frequencies(self, frequencies: Floats) -> "_Cohort":
+        same = self.at(np.ones(self.source.markers, bool))
+        same.frequencies = frequencies
+        return same
+
+    def squares(self) -> Floats:
+        return np.concatenate(list(self.each(lambda _, codes: np.square(self.z(codes)).sum(axis=1))))
+
+    def sums_over_calls(self, by_marker: Floats) -> Floats:
+        return np.concatenate(list(self.each(lambda _, codes: recheck_pca.sums_over_calls(codes, by_marker))))
 
     def calls(self) -> NDArray[np.int64]:
         return np.concatenate(list(self.each(lambda _, codes: recheck_pca.calls(codes))))

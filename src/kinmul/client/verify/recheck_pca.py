@@ -42,6 +42,15 @@ def standardised(codes: NDArray[np.uint8], frequencies: Floats) -> Floats:
     return z
 
 
+def corner_weights(vectors: Floats) -> Floats:
+    """Each column has the weights with which a regression on these components predicts an extreme sample."""
+    basis, corners = np.linalg.qr(np.column_stack([np.ones(len(vectors)), vectors]))[0], list[int]()
+    for _ in basis.T:
+        found = np.linalg.qr(basis[corners].T)[0]
+        corners.append(int(np.square(basis - basis @ found @ found.T).sum(axis=1).argmax()))
+    return np.asarray(basis @ basis[corners].T)
+
+
 def share_a_marker(left: NDArray[np.uint8], right: NDArray[np.uint8], markers: int) -> NDArray[np.bool_]:
     """Says for each pair of these packed rows whether some marker is called in both."""
     found = np.zeros((len(left), len(right)), bool)
