@@ -65,7 +65,10 @@ def test_one_joint_file_or_two_arrays_are_not_asked(tmp_path, lacked, on_small_a
     assert np.array_equal(codes(found), data.calls)
 
 
-def test_rows_that_are_read_twice_count_once(tmp_path):
+@pytest.mark.parametrize("spread", [1000, 4096], ids=["some markers", "all"])
+def test_rows_that_are_read_twice_count_once(tmp_path, monkeypatch, spread):
+    monkeypatch.setattr(merged_files, "_SPREAD_BYTES", spread)
+    monkeypatch.setattr(merged_files, "_ROWS_AT_ONCE", 450)
     data = genomes(600)
     path = write(with_gaps(data, unlisted(data, [300, 300])), tmp_path / "merged.bed")
     counts = merged_files.SampleCounts(open_source(path, missing="pairwise", absent="missing"))

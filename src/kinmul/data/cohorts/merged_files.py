@@ -37,6 +37,7 @@ _CHANCE = 3  # deviations, by which a count of heterozygous calls may stray
 _LARGEST_GROUP = 100  # samples of one joint file. A larger one lacks too few sites to be recognised
 _NEIGHBOURS = 512  # samples with about as many gaps, among which a sample's group is looked for
 _TRIES = 12  # groups, after which a cohort in which none has shown anything is passed
+_SPREAD_BYTES, _ROWS_AT_ONCE = 4096, 1020  # of the rows by which markers are counted. 6,000 markers do
 _MERGE = re.compile(rb"^##bcftools_mergeCommand=(.*)", re.MULTILINE)
 _WRITES_ZEROS = re.compile(rb"\s(-0|--missing-to-ref|-g|--gvcf)")
 
@@ -55,25 +56,35 @@ def says_so(path: Path) -> bool:
 class SampleCounts:
     """Counts each sample's calls as its row is read, so that an upload needs no pass for that alone.
 
-    It counts each marker's too, for as long as enough markers may turn out to have one carrier or two.
+    It also counts evenly spread markers, for as long as enough may turn out to have one carrier or two.
     """
 
     def __init__(self, source: Source) -> None:
         self._source, self._counts = source, np.zeros((source.samples, 4), np.int64)
-        self._lock, self._by_marker = threading.Lock(), np.zeros((source.markers, 4), np.int64)
-        self._has_rare_markers = True
+        self._every = -(-row_bytes(source.markers) // _SPREAD_BYTES)  # of a row's bytes, one is counted
+        self._by_marker = np.zeros((4 * -(-row_bytes(source.markers) // self._every), 4), np.int64)
+        self._lock, self._waiting, self._has_rare_markers = threading.Lock(), list[Packed](), True
 
     def read(self, lo: int, hi: int) -> Packed:
-        rows, markers = self._source.read(lo, hi), self._source.markers
-        counts = count_by_sample(rows, markers)
+        rows = self._source.read(lo, hi)
+        counts = count_by_sample(rows, self._source.markers)
         with self._lock:
             is_new, self._counts[lo:hi] = ~self._counts[lo:hi].any(axis=1), counts
-        if self._has_rare_markers and is_new.any():
-            counts = count_by_marker(rows if is_new.all() else rows[is_new], markers)
-            with self._lock:
-                self._by_marker += counts
-                self._has_rare_markers = int(np.count_nonzero(_carriers(self._by_marker) <= 2)) >= _EVIDENCE
+        if self._has_rare_markers:
+            self._count_markers(rows[:, :: self._every].compress(is_new, axis=0), _ROWS_AT_ONCE)
         return rows
+
+    def _count_markers(self, rows: Packed, least: int) -> None:
+        """Keeps the rows until there are so many, since each count of the markers has a fixed cost."""
+        with self._lock:
+            self._waiting.append(rows)
+            if sum(map(len, self._waiting)) < least:
+                return
+            parts, self._waiting = self._waiting, []
+        counts = count_by_marker(np.concatenate(parts), len(self._by_marker))
+        with self._lock:
+            self._by_marker += counts
+            self._has_rare_markers = int(np.count_nonzero(_carriers(self._by_marker) <= 2)) >= _EVIDENCE
 
     def can_wait(self) -> bool:
         """Whether to judge the cohort after it has been sent. This changes only when it would be refused.
@@ -95,6 +106,7 @@ class SampleCounts:
 
     def show_merged_studies(self) -> bool:
         self.of_all()
+        self._count_markers(np.empty((0, len(self._by_marker) // 4), np.uint8), least=1)
         return self._has_rare_markers and _lone_carriers_lack_zeros(self._by_marker)
 
 
