@@ -13,9 +13,6 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N2921 | [After damage was accepted, a lost cohort's result has row numbers for its sample IDs](N2921-a-lost-cohorts-result-has-row-numbers.md) | a testing model |
 | R2884 | [A coordinator's memory has no bound for all users together](R2884-no-bound-on-all-users-memory.md) | reading |
 | N2883 | [PC-Relate lists no pair of an inbred family, and names no group of over 50](N2883-pc-relate-lists-no-pair-of-an-inbred-family.md) | a testing model |
-| N2882 | [An ancestry of under about ten on a small array is projected wrongly](N2882-a-tiny-ancestry-on-a-small-array-is-misplaced.md) | a testing model |
-| N2881 | [A `.bed` from a merge of two large studies passes without `--absent merged`](N2881-a-bed-of-two-merged-studies-passes.md) | a testing model |
-| N2880 | [An indel at another position of its repeat is filled with 0/0](N2880-an-indel-in-a-repeat-is-filled.md) | a testing model |
 | N2916 | [A store of four waits for its dead machine if another lost power some seconds before the rest](N2916-a-store-of-four-waits-after-an-uneven-cut.md) | a testing model |
 | N2915 | [After `start-anyway` in a store of four, deleted genotypes can stay in Ceph](N2915-start-anyway-leaves-unlisted-objects.md) | a testing model |
 | N1081 | [If the ledger has outgrown its memory, a block that goes blank is noticed only after some minutes](N1081-a-block-goes-blank-under-the-running-ledger.md) | a testing model |
@@ -26,6 +23,9 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
+| N2882 | [An ancestry of under about ten on a small array is projected wrongly](N2882-a-tiny-ancestry-on-a-small-array-is-misplaced.md) | a testing model |
+| N2881 | [A `.bed` from a merge of two large studies passes without `--absent merged`](N2881-a-bed-of-two-merged-studies-passes.md) | a testing model |
+| N2880 | [An indel at another position of its repeat is filled with 0/0](N2880-an-indel-in-a-repeat-is-filled.md) | a testing model |
 | N3071 | [A PCA with uneven missing calls passed the test of room, and never ended](N3071-a-pca-with-uneven-missing-calls-never-ended.md) | a testing model |
 | N3070 | [A PCA stood still when a worker died, although the disks had room](N3070-a-pca-stalled-when-a-worker-died.md) | a testing model |
 | N2920 | [A store node that is away for a while fails a job that waits for room](N2920-an-absent-store-node-fails-a-waiting-job.md) | a testing model |
