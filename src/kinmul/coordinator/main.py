@@ -5,7 +5,7 @@ import contextlib
 import logging
 import socket
 from collections.abc import Awaitable, Callable, Iterator
-from functools import partial
+from functools import partial, wraps
 from pathlib import Path
 
 import uvicorn
@@ -22,7 +22,7 @@ from kinmul.coordinator.results.gateways import Gateways
 from kinmul.coordinator.runner import Runner
 from kinmul.coordinator.service import Service
 from kinmul.engine.client import Engine
-from kinmul.errors import Refused, Unavailable
+from kinmul.errors import Unavailable
 from kinmul.gateway import read_times
 from kinmul.gateway.packing import OwnGateway
 from kinmul.gateway.reading import Reader
@@ -34,6 +34,7 @@ from kinmul.integrity.witness import Witness
 from kinmul.ledger import Ledger
 from kinmul.ledger.connect import is_replicated
 from kinmul.ledger.replicas import heartbeats
+from kinmul.loops import keep_doing
 from kinmul.net.listener import Listener
 from kinmul.net.tls import api_context
 from kinmul.store.client import Store
@@ -147,12 +148,9 @@ async def _open_the_ledger(service: Service) -> None:
 
 async def _repeat(task: Callable[[Service], Awaitable[float]], service: Service) -> None:
     """A maintenance task that fails must not take the API and the running jobs down with it."""
-    while True:
-        rest_s = 5.0
-        try:
-            rest_s = await task(service)
-        except (Unavailable, Refused) as error:
-            log.warning("%s is put off: %s", task.__name__, error)
-        except Exception:
-            log.exception("%s failed", task.__name__)
-        await asyncio.sleep(rest_s)
+
+    @wraps(task)  # so that the log names it
+    async def round_and_rest() -> None:
+        await asyncio.sleep(await task(service))
+
+    await keep_doing(round_and_rest, retry_s=5)

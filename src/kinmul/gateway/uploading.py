@@ -18,6 +18,7 @@ from kinmul.ledger.database import Database
 from kinmul.ledger.fairness import RESERVED, FairSlots, on_behalf_of
 from kinmul.ledger.records.members import Members
 from kinmul.ledger.records.upload_chunks import CountedChunk, Upload, UploadChunks
+from kinmul.loops import all_of
 from kinmul.protocol.tasks import Confirm
 from kinmul.store.client import checksum_of
 from kinmul.store.input_chunks import AT_ONCE, ChunkWriter
@@ -49,13 +50,8 @@ class Intake:
         examined = await asyncio.to_thread(_examine_all, upload, run)
         if not await self._reservations.add(upload, [(each.chunk, each.digest) for each in examined]):
             raise Refused("not-found", f"upload {upload.id} is complete or deleted, and takes no more chunks")
-        storing = [asyncio.create_task(self._store(upload, each)) for each in examined]
-        try:
-            counted = [each for each in await asyncio.gather(*storing) if each]
-        finally:
-            for task in storing:
-                task.cancel()
-        if counted:
+        stored = await all_of(self._store(upload, each) for each in examined)
+        if counted := [each for each in stored if each]:
             await self._counts.add(upload, counted)
 
     async def _store(self, upload: Upload, examined: _Examined) -> CountedChunk | None:

@@ -25,6 +25,7 @@ from kinmul.engine.client import Engine
 from kinmul.errors import Refused, Unavailable
 from kinmul.ledger.records.members import Members
 from kinmul.ledger.records.upload_chunks import CountedChunk
+from kinmul.loops import all_of, in_background
 from kinmul.net.policy import Policy, TryAgain
 from kinmul.planning.plan import CohortFacts
 from kinmul.pool.agreement import Call, Jury, NoAgreement, Question
@@ -60,7 +61,6 @@ class Confirmer:
         per_user = self._width * 3 // 4
         self._user_turns: dict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(per_user))
         self._confirmed: OrderedDict[Confirm, Confirmed] = OrderedDict()
-        self._adoptions: set[asyncio.Task[None]] = set()
 
     async def confirm(
         self,
@@ -91,10 +91,7 @@ class Confirmer:
                     "bad-input",
                     f"at least {len(bad)} of {len(digests)} chunks are bad ({named}); {SEND_AGAIN}",
                 )
-            self._adoptions.add(
-                task := asyncio.create_task(self._adopt(Adopt(cohort_id, index, len(digests))))
-            )
-            task.add_done_callback(self._adoptions.discard)
+            in_background(self._adopt(Adopt(cohort_id, index, len(digests))))
             await storing
         finally:
             storing.cancel()
@@ -121,12 +118,7 @@ class Confirmer:
                     bad += bool(result.bad)
 
         width = min(self._width * 2 // 3, 4 * max(1, self._pool.live_count))  # leaves turns for small uploads
-        tasks = [asyncio.create_task(work()) for _ in range(min(width, len(waiting)))]
-        try:
-            await asyncio.gather(*tasks)
-        finally:
-            for task in tasks:
-                task.cancel()
+        await all_of(work() for _ in range(min(width, len(waiting))))
         return results
 
     async def _still_stored(

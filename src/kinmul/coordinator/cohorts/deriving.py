@@ -18,6 +18,7 @@ from kinmul.data import chunks
 from kinmul.engine.client import Engine
 from kinmul.errors import Refused
 from kinmul.ledger.records.members import Members
+from kinmul.loops import all_of
 from kinmul.net.policy import Policy
 from kinmul.planning.plan import CohortFacts
 from kinmul.pool.agreement import Call, Jury, LossCheck, Question
@@ -136,12 +137,7 @@ class Deriver:
                 await work(waiting.pop())
 
         width = min(TASKS_PER_USER, at_once, max(2, self._pool.live_count), len(waiting))
-        tasks = [asyncio.create_task(take_turns()) for _ in range(width)]
-        try:
-            await asyncio.gather(*tasks)
-        finally:
-            for task in tasks:
-                task.cancel()
+        await all_of(take_turns() for _ in range(width))
 
     async def _agreed(
         self, method: str, request: Callable[[Iterable[bytes]], CountCalls | Derive], read_bytes: int

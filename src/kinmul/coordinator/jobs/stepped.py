@@ -8,7 +8,7 @@ import contextlib
 import itertools
 import logging
 import time
-from collections.abc import Awaitable, Callable, Coroutine, Iterable
+from collections.abc import Awaitable, Callable, Iterable
 
 import msgspec
 from msgspec.structs import replace
@@ -17,6 +17,7 @@ from kinmul.engine.client import Engine
 from kinmul.errors import KinmulError, Unavailable
 from kinmul.ledger import Ledger
 from kinmul.ledger.records.ownership import Claim, Fenced, JobProgress
+from kinmul.loops import in_background
 from kinmul.planning import kept_matrix
 from kinmul.planning.pool import WorkerView
 from kinmul.planning.steps import LEADERS
@@ -31,12 +32,6 @@ HOLD_S, RETRY_S = 0.5, 0.2
 LOOK_EVERY_S, SURVEY_EVERY_S, PROGRESS_EVERY_S = 0.1, 1.0, 1.0
 
 _TOTALS: dict[str, Callable[[list[float]], float]] = {"multiply": max, "check": sum, "lead": sum}
-_dismissals: set[asyncio.Task[None]] = set()  # which outlast their jobs
-
-
-def _in_background(dismissing: Coroutine[None, None, None]) -> None:
-    _dismissals.add(task := asyncio.create_task(dismissing))
-    task.add_done_callback(_dismissals.discard)
 
 
 class SteppedJob:
@@ -78,7 +73,7 @@ class SteppedJob:
         except ExceptionGroup as errors:
             raise errors.exceptions[0] from None
         finally:
-            _in_background(self._dismiss())
+            in_background(self._dismiss())  # which outlasts the job
 
     def tick(self) -> None:
         """It keeps its own time."""
@@ -145,7 +140,7 @@ class SteppedJob:
         if not (crew := self._with_keepers(Crew(next(lists), next(lists)), others_first, addresses)):
             return
         if old and crew.replaces(old):  # its leaders drop their own shares when they hear of it
-            _in_background(self._send_dismissals(old.working - self._leaders.called.keys()))
+            in_background(self._send_dismissals(old.working - self._leaders.called.keys()))
         elif is_staffed:
             return
         self._crew, self._set_apart = crew, [] if old else roles.leaders

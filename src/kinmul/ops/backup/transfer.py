@@ -14,6 +14,7 @@ from kinmul.integrity import agreement, claims, deletions, marks
 from kinmul.ledger import Ledger, dump, schema
 from kinmul.ledger.access.withdrawals import Ended, Withdrawn
 from kinmul.ledger.records.figures import note_whole_backup
+from kinmul.loops import all_of
 from kinmul.ops.backup.archive import Archive, SnapshotManifest, new_name
 from kinmul.ops.backup.choice import choose
 from kinmul.ops.backup.later import withdrawals_since
@@ -276,9 +277,4 @@ async def _each(items: Collection[str], work: Callable[[str], Awaitable[None]], 
             done += 1
             progress(done, len(items))
 
-    tasks = [asyncio.create_task(drain()) for _ in range(_AT_ONCE)]
-    try:
-        await asyncio.gather(*tasks)
-    finally:
-        for task in tasks:
-            task.cancel()
+    await all_of(drain() for _ in range(_AT_ONCE))

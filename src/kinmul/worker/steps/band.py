@@ -8,6 +8,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from kinmul.arithmetic.thin.step import Over, Plane, Sums, Thin
+from kinmul.loops import all_of
 from kinmul.planning.steps import bands, group_slots, trades_slices
 from kinmul.protocol.steps import Ask, Lead, Neighbour, Prepare, ShareName, Wish
 from kinmul.protocol.tasks import Address
@@ -15,7 +16,6 @@ from kinmul.worker.resources.turns import Effort
 from kinmul.worker.steps.asking import Group, Workers
 from kinmul.worker.steps.checking import Checker
 from kinmul.worker.steps.links import Reply
-from kinmul.worker.steps.racing import all_of
 from kinmul.worker.steps.shares import rows_of
 from kinmul.worker.steps.spreading import Tree
 

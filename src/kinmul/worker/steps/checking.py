@@ -15,12 +15,13 @@ from kinmul.arithmetic.thin.share import Share
 from kinmul.arithmetic.thin.step import Sums, Thin
 from kinmul.check.thin import Sketch
 from kinmul.errors import KinmulError, Unavailable
+from kinmul.loops import all_of
 from kinmul.protocol.steps import MakeSketch, ShareName
 from kinmul.worker.resources.turns import Effort
 from kinmul.worker.steps import shares, sketching
 from kinmul.worker.steps.asking import SILENCE_S, SLOWEST_GENOTYPES_S
 from kinmul.worker.steps.links import Reply
-from kinmul.worker.steps.racing import all_of, helped_or_own
+from kinmul.worker.steps.racing import helped_or_own
 from kinmul.worker.tasks.context import Equipment
 
 # Others sketch a block only if the sketch is far smaller than its genotypes, and fits one message.

@@ -30,6 +30,7 @@ from kinmul.arithmetic.thin.step import Over, Step, Sums, Thin
 from kinmul.check.thin import fresh_seed
 from kinmul.data.chunks import digest
 from kinmul.errors import Unavailable
+from kinmul.loops import all_of
 from kinmul.planning.steps import bands
 from kinmul.protocol.steps import Ask, Lead, Led, MakeSketch
 from kinmul.protocol.tasks import Address
@@ -42,7 +43,6 @@ from kinmul.worker.steps.checking import Checker, WrongSketch
 from kinmul.worker.steps.holding import Holder
 from kinmul.worker.steps.links import Links, Reply
 from kinmul.worker.steps.matrix.asking import Keepers
-from kinmul.worker.steps.racing import all_of
 from kinmul.worker.steps.shares import on_cores
 from kinmul.worker.steps.spreading import FAN_OUT, Tree, pieces_of
 from kinmul.worker.tasks.context import Equipment

@@ -1,22 +1,12 @@
-"""Waiting for several things at once, so that none of them outlasts the wait."""
+"""Racing another worker's result against this one's own, so that neither outlasts the wait."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 T = TypeVar("T")
 
 LOOK_S = 0.1
-
-
-async def all_of(works: Iterable[Awaitable[T]]) -> list[T]:
-    """Like `asyncio.gather`, but if one fails the others are cancelled."""
-    tasks = list(map(asyncio.ensure_future, works))
-    try:
-        return await asyncio.gather(*tasks)
-    finally:
-        for task in tasks:
-            task.cancel()
 
 
 async def helped_or_own(

@@ -13,11 +13,11 @@ from kinmul.arithmetic.thin import code
 from kinmul.arithmetic.thin.share import PANEL, Packed, Shape, Share
 from kinmul.arithmetic.thin.step import Plane, Sums, Thin
 from kinmul.data.chunks import row_bytes
+from kinmul.loops import all_of
 from kinmul.protocol.steps import ShareName
 from kinmul.worker.inputs.paged import PagedMemory
 from kinmul.worker.resources.turns import Effort
 from kinmul.worker.steps import reading
-from kinmul.worker.steps.racing import all_of
 from kinmul.worker.tasks.context import Equipment
 
 T = TypeVar("T")

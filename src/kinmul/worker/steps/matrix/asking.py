@@ -21,6 +21,7 @@ from kinmul.arithmetic.thin.dense import Vectors
 from kinmul.arithmetic.thin.step import Sums
 from kinmul.arithmetic.thin.symmetric import TILE, VECTORS
 from kinmul.errors import KinmulError
+from kinmul.loops import all_of
 from kinmul.planning.kept_matrix import KEEPERS
 from kinmul.protocol.steps import AskKeeper, Keep, Lead, MatrixPart
 from kinmul.worker.inputs.paged import NoRoom
@@ -28,7 +29,6 @@ from kinmul.worker.resources.turns import Effort
 from kinmul.worker.steps.asking import KEEP_READY_S, LOOK_S, SILENCE_S, Workers
 from kinmul.worker.steps.band import Send
 from kinmul.worker.steps.links import Reply, checksum_of
-from kinmul.worker.steps.racing import all_of
 
 PARTS_AT_ONCE = 32  # whose requests and replies are in the leader's memory
 TRIES, RETRY_S = 3, 0.5  # of a request that fails, since a stand-in costs far more

@@ -23,11 +23,12 @@ from kinmul.arithmetic.thin.symmetric import TILE, VECTORS, Part
 from kinmul.check import codings, freivalds, sums, terms
 from kinmul.data.chunks import digest
 from kinmul.errors import Unavailable
+from kinmul.loops import all_of
 from kinmul.protocol.steps import AskKeeper, Keep, SumPairs
 from kinmul.worker.resources.turns import Effort
 from kinmul.worker.steps import reading
 from kinmul.worker.steps.links import Reply
-from kinmul.worker.steps.racing import all_of, helped_or_own
+from kinmul.worker.steps.racing import helped_or_own
 from kinmul.worker.steps.shares import THREAD_ENTRIES, on_a_core, on_cores
 from kinmul.worker.tasks.context import Equipment, LimbKey
 
