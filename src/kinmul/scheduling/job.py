@@ -48,7 +48,7 @@ LONGEST_BATCH_S = 2.0  # about what a lost task costs
 OWNER_SHARE = 0.1  # of its core, that a long job should leave its owner to need. It has other jobs too
 # A job with more time left waits to hear whether a silent worker is down. The second is beside idle workers.
 HURRY_S, HURRY_IF_IDLE_S = 1.0, 10.0
-LONG_S = 1.0  # of multiplying, beside which a last copy to another rack does not matter
+LONG_S = 0.25  # of multiplying by the forecast, beside which a last copy to another rack does not matter
 NEW_TILES = 4  # with new bands, that a task of a sampled job may have to wait for
 
 
