@@ -48,10 +48,12 @@ def test_every_segment_is_held_in_two_racks(racks, samples, options):
     assert all(len({rack[name] for name in each.holders}) > 1 for each in run.committed)
 
 
-def on_unequal_racks(small, samples, **options):
+def on_unequal_racks(small, samples, slowness=1, **options):
     """Plays a job on twelve machines, of which so many are in one rack, and the rest in another."""
     workers = [replace(each, rack="ab"[n < 8 * small]) for n, each in enumerate(pool(96, per_machine=8))]
     run = Timed(planned(workers, samples, **options), workers)
+    for worker in run.workers.values():
+        worker.slowness = slowness if worker.view.rack == "b" else 1
     assert run.run() < math.inf
     rack = {each.name: each.rack for each in workers}
     return [[rack[name] for name in each.holders] for each in run.committed]
@@ -73,6 +75,12 @@ def test_a_small_rack_checks_a_dense_table_only_for_the_groups_that_it_is_in():
     """Its eight workers are in half of the sixteen groups."""
     checkers = [racks[1] for racks in on_unequal_racks(1, 70_000)]
     assert checkers.count("b") / len(checkers) < 0.5
+
+
+def test_a_small_rack_that_falls_behind_leaves_a_dense_tables_checks_to_the_other_spare():
+    """They went to its other workers, who lacked the rows, and so it fell further behind."""
+    checkers = [racks[1] for racks in on_unequal_racks(4, 20_000, slowness=10)]
+    assert checkers.count("b") / len(checkers) < 2 / 3
 
 
 @pytest.mark.parametrize(("samples", "options"), [(70_000, {}), (6000, {}), (6000, PAIRS)], ids=str)

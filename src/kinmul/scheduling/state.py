@@ -318,15 +318,17 @@ class JobState:
     def wants_other_rack(self, maker: Run) -> bool:
         """Whether to look for a checker outside the maker's rack, which saves copying the segment there.
 
-        A short job would wait for that copy, and a dense table's copy is large. But a long job's checks stay
-        in the group, which has the rows, or a small rack would have to check for all the groups.
+        A short job would wait for that copy, and a dense table's copy is large. But the copy costs less than
+        a checker that lacks the rows, and a small rack must not check for all the groups.
         """
-        group = maker.stripe.group
-        if not (self.several_racks and self.is_long):
-            return self.several_racks
-        if self.plan.reducer.minimum is not None:
+        if not self.several_racks or (self.is_long and self.plan.reducer.minimum is not None):
             return False
-        return not group or any(each and rack_of(each) != rack_of(maker.slot) for each in group.members)
+        if (group := maker.stripe.group) is None:
+            return True
+        elsewhere = [each for each in group.members if each and rack_of(each) != rack_of(maker.slot)]
+        if any(each.state is SlotState.LAGGING and each in elsewhere for each in self.spares(group)):
+            return False
+        return bool(elsewhere) or not self.is_long
 
     def outlasts(self, worker: Slot | WorkerView, maker: Run) -> bool:
         """Whether this checker stands in another rack than the maker, or need not."""
