@@ -11,6 +11,7 @@ from kinmul.analyses.sampling import Sampling
 from kinmul.planning import planner
 from kinmul.planning.plan import Request
 from kinmul.scheduling import placement
+from kinmul.scheduling.state import SlotState
 from kinmul.scheduling.steps import crew_order
 from tests.scheduling.examples import cohort, pool
 from tests.scheduling.lasting import Lasting
@@ -48,12 +49,10 @@ def test_every_segment_is_held_in_two_racks(racks, samples, options):
     assert all(len({rack[name] for name in each.holders}) > 1 for each in run.committed)
 
 
-def on_unequal_racks(small, samples, slowness=1, **options):
+def on_unequal_racks(small, samples, **options):
     """Plays a job on twelve machines, of which so many are in one rack, and the rest in another."""
     workers = [replace(each, rack="ab"[n < 8 * small]) for n, each in enumerate(pool(96, per_machine=8))]
     run = Timed(planned(workers, samples, **options), workers)
-    for worker in run.workers.values():
-        worker.slowness = slowness if worker.view.rack == "b" else 1
     assert run.run() < math.inf
     rack = {each.name: each.rack for each in workers}
     return [[rack[name] for name in each.holders] for each in run.committed]
@@ -77,10 +76,18 @@ def test_a_small_rack_checks_a_dense_table_only_for_the_groups_that_it_is_in():
     assert checkers.count("b") / len(checkers) < 0.5
 
 
-def test_a_small_rack_that_falls_behind_leaves_a_dense_tables_checks_to_the_other_spare():
-    """They went to its other workers, who lacked the rows, and so it fell further behind."""
-    checkers = [racks[1] for racks in on_unequal_racks(4, 20_000, slowness=10)]
-    assert checkers.count("b") / len(checkers) < 2 / 3
+@pytest.mark.parametrize("samples", [6000, 40_000])
+def test_the_checks_of_a_spare_that_lags_go_to_the_other_spare_even_in_their_makers_rack(samples):
+    """They went to other workers of its rack, who lacked the rows. So a busy rack fell further behind."""
+    workers = in_racks(6, 2, per_machine=1)
+    job = Timed(planned(workers, samples, p=2, q=2, workers=6), workers).job
+    [group] = job.state.groups
+    *grid, lagging, prompt = group.members
+    lagging.state = SlotState.LAGGING
+    job.handle([], 0)
+    checks = [run for slot in group.members for run in slot.tile_tasks.values() if run.needs[0].slot in grid]
+    assert {run.slot.name for run in checks} == {prompt.name}
+    assert {run.needs[0].slot.rack for run in checks} == {"r0", "r1"}
 
 
 @pytest.mark.parametrize(("samples", "options"), [(70_000, {}), (6000, {}), (6000, PAIRS)], ids=str)
