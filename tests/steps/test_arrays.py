@@ -4,6 +4,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from kinmul.analyses.steps import pca
 from kinmul.analyses.steps.interface import NoAnswer
@@ -78,15 +79,19 @@ def uneven_cohort(seed):
     return np.vstack(groups).astype(np.uint8), trains, int(rng.choice([1, 3, 6]))
 
 
-@pytest.mark.parametrize("seed", range(12))
-def test_verify_finds_the_same_loadings(seed):
+@pytest.mark.parametrize(("seed", "earlier"), [*((seed, None) for seed in range(12)), (4, 5), (4, 6), (5, 6)])
+def test_verify_finds_the_same_loadings(seed, earlier):
+    """Those of an earlier version come without their provenance."""
     calls, trains, components = uneven_cohort(seed)
-    answer = run(analysis := planned(components, trains), calls)
+    analysis = planned(components, trains)
+    answer = run(replace(analysis, version=earlier or analysis.version), calls)
     scores, loadings, values = (
         each[:, 1:].astype(float) for each in (answer.by_sample, answer.by_marker, answer.summary)
     )
     numbers = scores, unfolded(answer.by_marker[:, 0]), loadings, values[0]
-    saved = pca_verification.Saved([], None, *numbers, trains, {}, analysis.version, False)
+    saved = pca_verification.Saved(
+        [], None, *numbers, trains, {}, None if earlier else analysis.version, False
+    )
     source = open_source(np.where(calls == 3, -1, calls.astype(np.int8)), missing="pairwise")
     pca_verification.compare(Path("saved"), saved, source, None)
 

@@ -92,7 +92,7 @@ def read(path: Path, source: Source, onto: Path | None, reading: Reading) -> tup
 def compare(path: Path, saved: Saved, source: Source, progress: Progress | None) -> None:
     """Raises `Corrupt` unless the saved numbers are right."""
     if saved.version is None and saved.values is not None:
-        for version in _REPRESENTING, 2:
+        for version in _REPRESENTING, _MARKING, 2:
             with contextlib.suppress(Corrupt):
                 compare(path, replace(saved, version=version), source, progress)
                 return
