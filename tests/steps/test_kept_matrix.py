@@ -25,6 +25,7 @@ from kinmul.protocol.tasks import Address
 from kinmul.scheduling.steps import choose_twins
 from kinmul.worker.inputs.paged import NoRoom
 from kinmul.worker.steps.holding import Holder
+from kinmul.worker.steps.links import checksum_of
 from kinmul.worker.steps.matrix import asking, making
 from tests.cli.test_kinship import europeans, load  # noqa: F401
 from tests.genotypes.writers import study
@@ -257,6 +258,33 @@ async def test_a_matrix_that_fits_no_disk_fails_the_job_with_the_cause(workers, 
         workers.give_disk(name, test_leading.Disk(tmp_path, 0))
     with pytest.raises(NoRoom, match="leader: its disk has no room"):
         await asyncio.wait_for(workers.lead(), 120)
+
+
+async def test_a_part_that_makes_way_for_its_own_jobs_is_refused_for_lack_of_room(workers, tmp_path):
+    """N3160. A leader that heard of a passing fault would begin again, and the job would never fail."""
+    wishes = []
+    workers.before = lambda _, wish: wishes.append(wish)
+    await workers.lead()
+    keeps = {each.part: each for each in wishes if isinstance(each, Keep)}
+    first, second = (replace(each, twins=()) for each in [*keeps.values()][:2])
+    ask = next(
+        each for each in wishes if isinstance(each, AskKeeper) and each.part == checksum_of(second.part)
+    )
+    workers.give_disk("leader", disk := test_leading.Disk(tmp_path, 0))
+    holder = workers.holders["leader"]
+    with pytest.raises(NoRoom):
+        await holder.grant(first)
+    disk.room = 1 << 30
+    await holder.grant(second)
+    await holder.grant(ask)
+    disk.room = 0
+    with pytest.raises(NoRoom):
+        await holder.grant(first)
+    with pytest.raises(NoRoom, match="leader: its disk has no room"):
+        await holder.grant(ask)
+    disk.room = 1 << 30
+    await holder.grant(second)
+    await holder.grant(ask)
 
 
 @pytest.mark.parametrize("drill", ["miscompute", "misread"])

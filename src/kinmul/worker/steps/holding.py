@@ -72,6 +72,7 @@ class Holder:
         self._equipment, self._memory, self._links = equipment, memory, links
         self._shares: dict[ShareName, asyncio.Task[list[Share]]] = {}
         self._parts: dict[bytes, asyncio.Task[tuple[Part, Reply]]] = {}  # by their checksums
+        self._crowded_out: dict[ShareName | bytes, str] = {}  # by this job's own arrays, with the cause
         self._computing: dict[Hashable, asyncio.Task[Reply]] = {}
         self._replies: Recent[Hashable, Reply] = Recent(KEPT_BYTES)
         self._steps: dict[str, tuple[int, float]] = {}  # that each leader last asked for, and when
@@ -128,8 +129,9 @@ class Holder:
                     summers: dict[str, matrix.Summer] = {**twins, self._equipment.name: self.grant}
                     maker = matrix.Maker(self._equipment, wish, summers, self._pace)
                     make = partial(maker.make, self._memory.allocate)
+                    self._crowded_out.pop(name, None)
                     self._parts[name] = self._start(self._in_room(name, wish.job, wish.rank, make))
-                return (await _outcome(self._parts[name]))[1]
+                return (await self._part(name))[1]
             case SumPairs():
                 key = checksum_of(replace(wish, rank=0))
                 summing = partial(matrix.sum_pairs, self._equipment, wish)
@@ -137,10 +139,19 @@ class Holder:
             case AskKeeper():
                 await self._equipment.drill.wait_while_held_at(wish.step)
                 await self._wait_while_passed(key := checksum_of((wish.part, wish.vectors, wish.scale)), wish)
-                if wish.part not in self._parts:
-                    raise Unavailable("it has lost its part of the matrix")
-                part, _ = await _outcome(self._parts[wish.part])
+                part, _ = await self._part(wish.part)
                 return await self._once(key, partial(matrix.multiply, self._equipment, part, wish))
+
+    async def _part(self, name: bytes) -> tuple[Part, Reply]:
+        """Raises `NoRoom` if the part has made way for its own job, since waiting would not mend that."""
+        try:
+            if name not in self._parts:
+                raise Unavailable("it has lost its part of the matrix")
+            return await _outcome(self._parts[name])
+        except Unavailable:
+            if name in self._crowded_out:
+                raise NoRoom(self._crowded_out[name]) from None
+            raise
 
     def _prepare(
         self, name: ShareName, wish: Ask | Prepare, market: reading.Market | None = None
@@ -180,6 +191,8 @@ class Holder:
             makes_way = last is not None and last[0] > own and not is_spare
             if last and makes_way:
                 last[1]._give_up(last[2])
+                if last[1] is self:
+                    self._crowded_out[last[2]] = cause
             await asyncio.sleep(FREEING_S)
             gc.collect()  # the traceback of cancelled work may be all that still refers to a share
             if makes_way:
