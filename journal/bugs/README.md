@@ -23,6 +23,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
+| N3160 | [A PCA whose matrix fits no disk can begin again instead of failing](N3160-a-matrixs-parts-crowd-each-other-out.md) | the suite |
 | N2882 | [An ancestry of under about ten on a small array is projected wrongly](N2882-a-tiny-ancestry-on-a-small-array-is-misplaced.md) | a testing model |
 | N2881 | [A `.bed` from a merge of two large studies passes without `--absent merged`](N2881-a-bed-of-two-merged-studies-passes.md) | a testing model |
 | N2880 | [An indel at another position of its repeat is filled with 0/0](N2880-an-indel-in-a-repeat-is-filled.md) | a testing model |
