@@ -22,7 +22,7 @@ from benchmarks import biobank
 from benchmarks.biobank import HAPLOTYPE_BITS, Biobank
 from benchmarks.many_machines import Laps, discard, say
 from kinmul.client.pc_relate import Adjusting, request_pairs
-from kinmul.client.requests import Computing, Monitor
+from kinmul.client.requests import AskedJob, Computing, Monitor
 from kinmul.data.cohorts.reading import Reading
 from kinmul.data.packing import unpack
 
@@ -130,13 +130,9 @@ def main() -> int:
         say(**laps)
         for scheme in asked.schemes:
             stages = Stages(made, asked.timeout)
-            how = (
-                Reading(missing="pairwise"),
-                Computing(scheme=scheme, reuse=False),
-                stages,
-                Adjusting("pc-relate", asked.pcs),
-            )
-            request = request_pairs(client, cohort, None, *how, minimum=bank.minimum, all_chromosomes=False)
+            how = Reading(missing="pairwise"), Computing(scheme=scheme, reuse=False), stages
+            adjusting = Adjusting("pc-relate", asked.pcs)
+            request = request_pairs(AskedJob(client, cohort, None, *how), adjusting, minimum=bank.minimum)
             made.callback(discard, *request.uploaded)
             stages.follow(job := request.submit())
             (pairs := job.result()).save(Path(folder, "pairs.kin0"))

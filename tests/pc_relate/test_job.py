@@ -21,7 +21,7 @@ from playwright.sync_api import expect
 import kinmul
 from kinmul.client.export import pcs
 from kinmul.client.pc_relate import Adjusting, request_pairs
-from kinmul.client.requests import Computing, Monitor
+from kinmul.client.requests import AskedJob, Computing, Monitor
 from kinmul.data.cohorts.reading import Reading
 from kinmul.protocol import models
 from tests import needs
@@ -71,8 +71,8 @@ def contents(job):
 def prepared(client, **code):
     """The last job of a new cohort, and the pairs that it gives on a healthy pool."""
     calls = families(900, 2000, missing=0, seed=next(SEEDS))
-    how = Reading(), Computing(reuse=False, **code), Monitor(), Adjusting("pc-relate", train=founders(900))
-    request = request_pairs(client, calls, None, *how, minimum=0.09, all_chromosomes=False)
+    asked = AskedJob(client, calls, None, Reading(), Computing(reuse=False, **code), Monitor())
+    request = request_pairs(asked, Adjusting("pc-relate", train=founders(900)), minimum=0.09)
     return request, contents(request.submit())
 
 

@@ -29,6 +29,6 @@ def test_all_pairs_of_a_thousand_need_eight_megabytes(monkeypatch, quota, minimu
     client.jobs.side_effect = [Mock(info=Mock(reducer=stored, shape=(1000, 1000)))], []
     monkeypatch.setattr(requests, "_store", lambda *_: requests._Stored([cohort], ()))
     monkeypatch.setattr(pc_relate._Stages, "model", Mock(side_effect=Begun))
-    asked = Reading(), requests.Computing(), Mock(), pc_relate.Adjusting("pc-relate")
+    asked = requests.AskedJob(client, "york", None, Reading(), requests.Computing(), Mock())
     with pytest.raises(outcome):
-        pc_relate.request_pairs(client, "york", None, *asked, minimum=minimum, all_chromosomes=False)
+        pc_relate.request_pairs(asked, pc_relate.Adjusting("pc-relate"), minimum=minimum)

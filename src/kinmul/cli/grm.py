@@ -16,7 +16,7 @@ from kinmul.client.export.destinations import check_apart, check_destination, ch
 from kinmul.client.job import AnyMatrix, Job
 from kinmul.client.marker_files import MarkerOptions
 from kinmul.client.pc_relate import request_matrix
-from kinmul.client.requests import Computing, deleted_if_refused
+from kinmul.client.requests import AskedJob, Computing, deleted_if_refused
 from kinmul.client.results import grm as matrices
 from kinmul.client.results.grm import Format
 from kinmul.client.results.grm_between import CrossMatrix, SparseCrossMatrix
@@ -93,8 +93,8 @@ def grm(
     how = relating.adjusting(method, pcs, train, dry_run=dry_run)
     markers = MarkerOptions(read_freq, weights, partition, by_chr=by_chr, loco=loco)
     computing = Computing(p=p, q=q, workers=workers, scheme=scheme, reuse=reuse)
-    asked = connect(), a, b, reading, computing, Terminal(), how
-    request = request_matrix(*asked, cutoff=sparse, all_chromosomes=all_chromosomes, markers=markers)
+    asked = AskedJob(connect(), a, b, reading, computing, Terminal(), all_chromosomes)
+    request = request_matrix(asked, how, cutoff=sparse, markers=markers)
     if out and not dry_run:
         if b is None:  # so that no job is run for a result that cannot be saved
             cohort, lists = request.client.cohort(request.submission.a), request.submission.marker_lists

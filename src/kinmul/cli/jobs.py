@@ -19,7 +19,7 @@ from kinmul.cli.display import (
 from kinmul.client import facts
 from kinmul.client.connection import connect
 from kinmul.client.job import Job
-from kinmul.client.requests import Computing, request_table
+from kinmul.client.requests import AskedJob, Computing, request_table
 from kinmul.client.tiles.stored import StoredResult
 from kinmul.data.cohorts.reading import Reading
 from kinmul.errors import Refused
@@ -46,7 +46,7 @@ def submit(
     a, b = a_and_b(files, align=False)
     reading = Reading(missing=missing)
     computing = Computing(p=p, q=q, workers=workers, scheme=scheme, reuse=reuse)
-    request = request_table(connect(), a, b, reading, computing, Terminal())
+    request = request_table(AskedJob(connect(), a, b, reading, computing, Terminal()))
     if dry_run:
         show_dry_run(request.dry_run(), json)
         return

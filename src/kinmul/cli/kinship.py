@@ -14,7 +14,7 @@ from kinmul.client.export.destinations import check_apart, check_text
 from kinmul.client.export.kin0 import check_unrelated, files_of
 from kinmul.client.job import Job
 from kinmul.client.pc_relate import request_pairs
-from kinmul.client.requests import Computing
+from kinmul.client.requests import AskedJob, Computing
 from kinmul.client.results.pairs import Pairs, read_preferred, require_all_pairs, unrelated_rows
 from kinmul.data.cohorts.reading import NameList, Reading
 
@@ -70,18 +70,8 @@ def kinship(
     check_apart([*written, unrelated], [a, b, how.pcs, train, *reading.list_files])
     check_apart(written, [prefer])  # which has been read, so the new set may replace it
     computing = Computing(p=p, q=q, workers=workers, scheme=scheme, reuse=reuse, screen=screen)
-    request = request_pairs(
-        connect(),
-        a,
-        b,
-        reading,
-        computing,
-        Terminal(),
-        how,
-        minimum=minimum,
-        all_chromosomes=all_chromosomes,
-        new=new,
-    )
+    asked = AskedJob(connect(), a, b, reading, computing, Terminal(), all_chromosomes)
+    request = request_pairs(asked, how, minimum=minimum, new=new)
     if out and not dry_run:
         download_pairs(request.submit(), out, json, unrelated, preferred)
     elif detach:

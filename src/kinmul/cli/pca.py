@@ -14,7 +14,7 @@ from kinmul.client.export import eigenvec
 from kinmul.client.export.destinations import check_apart
 from kinmul.client.job import Job
 from kinmul.client.pca import request_pca, request_projection
-from kinmul.client.requests import Computing, PreparedJob
+from kinmul.client.requests import AskedJob, Computing, PreparedJob
 from kinmul.client.results.components import Components, Scores
 from kinmul.data.cohorts.patterns import in_pattern_order
 from kinmul.data.cohorts.reading import Reading
@@ -54,18 +54,11 @@ def pca(
 ) -> None:
     """Compute principal components, and write them as plink2 does, with their loadings."""
     _check_out(out, dry_run, [files, train, *reading.list_files], with_loadings=True)
-    request = request_pca(
-        connect(),
-        in_pattern_order(files),
-        reading,
-        Computing(scheme=scheme, reuse=reuse),
-        Terminal(),
-        pcs=pcs,
-        train=train,
-        max_passes=max_passes,
-        approx=approx,
-        all_chromosomes=all_chromosomes,
+    computing = Computing(scheme=scheme, reuse=reuse)
+    asked = AskedJob(
+        connect(), in_pattern_order(files), None, reading, computing, Terminal(), all_chromosomes
     )
+    request = request_pca(asked, pcs=pcs, train=train, max_passes=max_passes, approx=approx)
     _run(request, None if dry_run else out, json)
 
 
@@ -83,16 +76,11 @@ def project(
 ) -> None:
     """Place samples on the principal components of another cohort."""
     _check_out(out, dry_run, [files, *reading.list_files], with_loadings=False)
-    request = request_projection(
-        connect(),
-        in_pattern_order(files),
-        reading,
-        Computing(scheme=scheme, reuse=reuse),
-        Terminal(),
-        onto=onto,
-        all_chromosomes=all_chromosomes,
+    computing = Computing(scheme=scheme, reuse=reuse)
+    asked = AskedJob(
+        connect(), in_pattern_order(files), None, reading, computing, Terminal(), all_chromosomes
     )
-    _run(request, None if dry_run else out, json)
+    _run(request_projection(asked, onto=onto), None if dry_run else out, json)
 
 
 def download_components(job: Job[Scores], prefix: Path, json: bool) -> None:

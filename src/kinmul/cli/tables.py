@@ -20,7 +20,7 @@ from kinmul.client.connection import connect
 from kinmul.client.export import destinations, kin0
 from kinmul.client.export.draft import drafting
 from kinmul.client.job import AnyMatrix, Job
-from kinmul.client.requests import Computing, request_above, request_table
+from kinmul.client.requests import AskedJob, Computing, request_above, request_table
 from kinmul.client.results.components import Scores
 from kinmul.client.results.grm import Format
 from kinmul.client.results.pairs import Pairs, read_preferred
@@ -70,8 +70,8 @@ def multiply(
     a, b = a_and_b(files, align=reading.align)
     destinations.check_apart([out, out and destinations.sidecar(out)], [a, b, *reading.list_files])
     computing = Computing(p=p, q=q, workers=workers, scheme=scheme, reuse=reuse, screen=screen)
-    asked = connect(), a, b, reading, computing, Terminal()
-    request = request_table(*asked) if above is None else request_above(*asked, threshold=above)
+    asked = AskedJob(connect(), a, b, reading, computing, Terminal())
+    request = request_table(asked) if above is None else request_above(asked, threshold=above)
     if out and not dry_run:
         _download(request.submit(), out, json)
     else:

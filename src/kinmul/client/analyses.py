@@ -15,7 +15,7 @@ from kinmul.client.keywords import JobOptions, ScreenedOptions
 from kinmul.client.marker_files import ByMarker, MarkerOptions
 from kinmul.client.pc_relate import Adjusting, Pcs, request_matrix, request_pairs
 from kinmul.client.pca import Training
-from kinmul.client.requests import Computing, Monitor, request_above, request_table
+from kinmul.client.requests import AskedJob, Computing, Monitor, request_above, request_table
 from kinmul.client.results.grm import RelationshipMatrix, SparseRelationshipMatrix
 from kinmul.client.results.grm_between import CrossMatrix, SparseCrossMatrix
 from kinmul.client.results.grm_groups import RelationshipMatrices
@@ -69,8 +69,8 @@ def multiply(
         client: By default `kinmul.connect()`.
         above: Keeps only the entries greater than this, so that the whole table is never stored.
     """
-    asked = client or connect(), a, b, *_divided(options), Monitor()
-    request = request_table(*asked) if above is None else request_above(*asked, threshold=above)
+    asked = _asked(client, a, b, options)
+    request = request_table(asked) if above is None else request_above(asked, threshold=above)
     return request.submit().result()
 
 
@@ -147,25 +147,14 @@ def kinship(
         all_chromosomes: Counts X, Y and MT too, which are otherwise left out.
         detach: Returns the job once it is accepted, and does not wait for its `result()`.
     """
-    reading, computing = _divided({**options, "missing": missing})
+    asked = _asked(client, a, b, {**options, "missing": missing}, all_chromosomes)
     preferred = read_preferred(prefer, unrelated=bool(unrelated), new=new)
     if unrelated and detach:
         raise Refused("bad-input", "unrelated does not go with detach; call the result's `save_unrelated`")
     if unrelated:
         check_unrelated(Path(unrelated), one_cohort=b is None)
-        check_apart([Path(unrelated)], [a, pcs, train, *reading.list_files])
-    request = request_pairs(
-        client or connect(),
-        a,
-        b,
-        reading,
-        computing,
-        Monitor(),
-        Adjusting(method, pcs, train),
-        minimum=min,
-        all_chromosomes=all_chromosomes,
-        new=new,
-    )
+        check_apart([Path(unrelated)], [a, pcs, train, *asked.reading.list_files])
+    request = request_pairs(asked, Adjusting(method, pcs, train), minimum=min, new=new)
     if detach:
         return request.submit()
     pairs = request.submit().result()
@@ -293,24 +282,22 @@ def grm(
     """
     if isinstance(b, Client):
         b, client = None, b
-    reading, computing = _divided({**options, "missing": missing})
-    request = request_matrix(
-        client or connect(),
-        a,
-        b,
-        reading,
-        computing,
-        Monitor(),
-        Adjusting(method, pcs, train),
-        cutoff=sparse,
-        all_chromosomes=all_chromosomes,
-        markers=MarkerOptions(read_freq, weights, partition, by_chr=by_chr, loco=loco),
-    )
+    asked = _asked(client, a, b, {**options, "missing": missing}, all_chromosomes)
+    how = Adjusting(method, pcs, train)
+    markers = MarkerOptions(read_freq, weights, partition, by_chr=by_chr, loco=loco)
+    request = request_matrix(asked, how, cutoff=sparse, markers=markers)
     return request.submit() if detach else request.submit().result()
 
 
-def _divided(options: Mapping[str, Any]) -> tuple[Reading, Computing]:
+def _asked(
+    client: Client | None,
+    a: Input,
+    b: Input | None,
+    options: Mapping[str, Any],
+    all_chromosomes: bool = False,
+) -> AskedJob:
     """Divides the keywords into those of what is read, and those of how it is computed."""
     of_reading = {name: value for name, value in options.items() if name in OPTIONS and value is not None}
     of_computing = {name: value for name, value in options.items() if name not in OPTIONS}
-    return Reading(**of_reading), Computing(**of_computing)
+    reading, computing = Reading(**of_reading), Computing(**of_computing)
+    return AskedJob(client or connect(), a, b, reading, computing, Monitor(), all_chromosomes)

@@ -29,17 +29,16 @@ from kinmul.analyses.steps.unfitted import MOST_GROUPS, Groups
 from kinmul.arithmetic.thin.dense import Vectors
 from kinmul.client import inbred, pca, requests
 from kinmul.client.cohorts.cohort import Cohort
-from kinmul.client.cohorts.inputs import Input
 from kinmul.client.connection import Client
 from kinmul.client.export.pcs import GivenComponents
 from kinmul.client.job import AnyMatrix, Job, ResultT
 from kinmul.client.marker_files import MarkerOptions
-from kinmul.client.requests import Computing, Monitor, PreparedJob, deleted_if_refused
+from kinmul.client.requests import AskedJob, Computing, PreparedJob, deleted_if_refused
 from kinmul.client.results.components import Scores
 from kinmul.client.results.pairs import Pairs, training_rows
 from kinmul.client.transport.service import validated
 from kinmul.data.cohorts.name_lists import listed_in
-from kinmul.data.cohorts.reading import NameList, Reading
+from kinmul.data.cohorts.reading import NameList
 from kinmul.data.cohorts.source import Source
 from kinmul.data.labels import HOW_TO_MERGE, Step
 from kinmul.data.packing import MISSING, pack
@@ -68,60 +67,27 @@ class Adjusting:
 
 
 def request_pairs(
-    client: Client,
-    a: Input,
-    b: Input | None,
-    reading: Reading,
-    computing: Computing,
-    monitor: Monitor,
-    how: Adjusting,
-    *,
-    minimum: float | None,
-    all_chromosomes: bool,
-    new: bool = False,
+    asked: AskedJob, how: Adjusting, *, minimum: float | None, new: bool = False
 ) -> PreparedJob[Pairs]:
     """By either method."""
     if how.method == "king":
-        return requests.request_kinship(
-            client,
-            a,
-            b,
-            reading,
-            computing,
-            monitor,
-            minimum=minimum,
-            all_chromosomes=all_chromosomes,
-            new=new,
-        )
+        return requests.request_kinship(asked, minimum=minimum, new=new)
     if how.method != "pc-relate":
         raise Refused("bad-input", f"the method is 'king' or 'pc-relate', not {how.method!r}")
     if new:
         raise Refused("bad-input", "a batch changes all of PC-Relate's pairs; leave out --new")
-    if b is not None:
+    if asked.b is not None:
         raise Refused("bad-input", f"PC-Relate finds the pairs within one cohort; {HOW_TO_MERGE}")
-    return _request(client, a, reading, computing, monitor, how, "pc-relate", minimum, all_chromosomes)
+    return _request(asked, how, "pc-relate", minimum)
 
 
 def request_matrix(
-    client: Client,
-    a: Input,
-    b: Input | None,
-    reading: Reading,
-    computing: Computing,
-    monitor: Monitor,
-    how: Adjusting,
-    *,
-    cutoff: float | None,
-    all_chromosomes: bool,
-    markers: MarkerOptions,
+    asked: AskedJob, how: Adjusting, *, cutoff: float | None, markers: MarkerOptions
 ) -> PreparedJob[AnyMatrix]:
     """By any method."""
     if how.method != "pc-relate":
-        asked, method = (client, a, b, reading, computing, monitor), cast(Method, how.method)
-        return requests.request_grm(
-            *asked, method=method, cutoff=cutoff, all_chromosomes=all_chromosomes, markers=markers
-        )
-    if markers or b is not None:
+        return requests.request_grm(asked, method=cast(Method, how.method), cutoff=cutoff, markers=markers)
+    if markers or asked.b is not None:
         raise Refused(
             "bad-input",
             "PC-Relate's matrix is of one cohort, with its own frequencies and no weights or groups; leave "
@@ -129,32 +95,22 @@ def request_matrix(
         )
     if cutoff is None:
         raise Refused("bad-input", "PC-Relate's matrix is sparse; give a cutoff, such as --sparse 0.05")
-    return _request(client, a, reading, computing, monitor, how, "pc-relate-grm", cutoff, all_chromosomes)
+    return _request(asked, how, "pc-relate-grm", cutoff)
 
 
 def _request(
-    client: Client,
-    a: Input,
-    reading: Reading,
-    computing: Computing,
-    monitor: Monitor,
-    how: Adjusting,
-    reducer: Literal["pc-relate", "pc-relate-grm"],
-    minimum: float | None,
-    all_chromosomes: bool,
+    asked: AskedJob, how: Adjusting, reducer: Literal["pc-relate", "pc-relate-grm"], minimum: float | None
 ) -> PreparedJob[ResultT]:
     """Runs all jobs but the last. Any mistake in the options shows before the upload."""
-    validated(models.Submission, a="a", minimum=minimum, **vars(computing))
-    if computing.screen == "sampled":
+    validated(models.Submission, a="a", minimum=minimum, **vars(asked.computing))
+    if asked.computing.screen == "sampled":
         raise Refused("bad-input", "PC-Relate has no sampled screen; leave out --screen")
     components = _count_or_given(how.pcs)
     chosen = how.train if how.train is None or pca._is_mask(how.train) else listed_in(how.train)
-    stored = requests._store(
-        client, a, None, replace(reading, autosomes_if_known=not all_chromosomes), monitor
-    )
-    stages = _Stages(client, stored.cohorts[0], reading, computing, monitor, all_chromosomes)
+    stored = requests._store(asked.autosomal())
+    stages = _Stages(asked, stored.cohorts[0])
     with deleted_if_refused(stored.uploaded):
-        _require_quota(client, stored.cohorts[0].shape[0], reducer, minimum)
+        _require_quota(asked.client, stored.cohorts[0].shape[0], reducer, minimum)
         model, count, groups = stages.model(components, chosen)
     both = requests._Stored([stored.cohorts[0], model], [*stored.uploaded, model])
     fields = {
@@ -162,9 +118,9 @@ def _request(
         "minimum": minimum,
         "pcs": count or None,
         "groups": groups or None,
-        "all_chromosomes": all_chromosomes,
+        "all_chromosomes": asked.all_chromosomes,
     }
-    return requests._request(client, both, reading, computing, **fields)
+    return requests._request(asked, both, **fields)
 
 
 def _require_quota(client: Client, samples: int, reducer: Kind, minimum: float | None) -> None:
@@ -200,12 +156,8 @@ def _count_or_given(pcs: Pcs | None) -> int | GivenComponents | None:
 
 @dataclass(frozen=True)
 class _Stages:
-    client: Client
+    asked: AskedJob
     cohort: Cohort
-    reading: Reading
-    computing: Computing
-    monitor: Monitor
-    all_chromosomes: bool
     steps: list[Step] = field(default_factory=list)
 
     def model(
@@ -234,11 +186,11 @@ class _Stages:
         answer: Answer = fitted._answer
         count = int(fitted.scores.any(axis=0).sum())
         if components is None and count == fitted.shape[1]:
-            self.monitor.note(f"All of the first {count} components show ancestry. --pcs N takes more.")
+            self.asked.monitor.note(f"All of the first {count} components show ancestry. --pcs N takes more.")
         trained = int(np.count_nonzero(answer.by_sample[:, 0]))
         leverages = answer.by_sample[:, 0] * np.square(fitted.scores).sum(axis=1) / trained
         if len(few := np.flatnonzero(leverages > _HIGH_LEVERAGE)):
-            self.monitor.note(
+            self.asked.monitor.note(
                 f"Too few training samples share the ancestry of these: {self._named(few)}. The components "
                 "explain part of their own genotypes, so their kinships with relatives come out too low. "
                 "A family that has become a component does the same. Compare those kinships with KING's."
@@ -255,7 +207,7 @@ class _Stages:
             *(each[:, column:].sum(axis=1).astype(np.int32) for each in (answer.by_sample, answer.by_marker))
         )
         if len(rows := np.flatnonzero(groups.by_sample)):
-            self.monitor.note(
+            self.asked.monitor.note(
                 f"Up to {np.count_nonzero(groups.by_marker):,} markers do not count for these samples, since "
                 f"nearly all training samples of their ancestry lack them ({len(rows):,}): "
                 f"{self._named(rows)}."
@@ -284,12 +236,12 @@ class _Stages:
         if len(found) < 2:
             return rows
         if not given:
-            self.monitor.note(
+            self.asked.monitor.note(
                 f"KING cannot find the relatives of {len(found):,} inbred samples: {self._named(found)}. "
                 "Only their duplicates were kept out of the training set, so their families may pass for "
                 "ancestry. --train names unrelated ones."
             )
-        matrix = self._run([], self.computing, reducer="grm", method="gcta", minimum=inbred.LEAST_ENTRY)
+        matrix = self._run([], self.asked.computing, reducer="grm", method="gcta", minimum=inbred.LEAST_ENTRY)
         rows = inbred.without_duplicates(rows, found, matrix._records())
         self._record("grm", matrix.outline.job, len(rows))
         return rows
@@ -306,13 +258,13 @@ class _Stages:
         if chosen is None:
             rows = self._without_relatives(np.arange(self.cohort.shape[0]), shown, given=False)
             return self._without_inbred_duplicates(rows, given=False) if for_components else rows
-        given = pca._training_rows(self.cohort, chosen, self.monitor)
+        given = pca._training_rows(self.cohort, chosen, self.asked.monitor)
         self._record("train", chosen.file if isinstance(chosen, NameList) else None, len(given))
         if not for_components:
             return given
         rows = self._without_inbred_duplicates(self._without_relatives(given, shown, given=True), given=True)
         if len(left_out := np.setdiff1d(given, rows)):
-            self.monitor.note(
+            self.asked.monitor.note(
                 f"Samples of --train that did not train ({len(left_out):,}): {self._named(left_out)}. They "
                 "have close relatives there, or too few calls, and either would pass for ancestry. With "
                 "--pcs FILE, all of --train do."
@@ -323,7 +275,7 @@ class _Stages:
         self, among: NDArray[np.integer], shown: float, *, given: bool
     ) -> NDArray[np.integer]:
         cutoff = _training_cutoff(self.cohort.shape[1], given=given)
-        pairs = self._run([], self.computing, reducer="kinship", minimum=cutoff)
+        pairs = self._run([], self.asked.computing, reducer="kinship", minimum=cutoff)
         poor = [each.row for each in pairs.poorly_called(max(cutoff, shown))]
         if shown == FIRST_DEGREE:
             for degree in SECOND_DEGREE, THIRD_DEGREE:
@@ -362,8 +314,8 @@ class _Stages:
     @property
     def _of_steps(self) -> Computing:
         """A code that the user has named is meant for the pairs."""
-        coded = self.computing.scheme == "polynomial"
-        return Computing(scheme="polynomial" if coded else "uncoded", reuse=self.computing.reuse)
+        coded = self.asked.computing.scheme == "polynomial"
+        return Computing(scheme="polynomial" if coded else "uncoded", reuse=self.asked.computing.reuse)
 
     def _run_steps(self, second: list[Cohort], **fields: object) -> Any:
         return self._run(second, self._of_steps, **fields)
@@ -372,11 +324,11 @@ class _Stages:
         return self._result(self._submit(second, computing, **fields))
 
     def _submit(self, second: list[Cohort], computing: Computing, **fields: object) -> Job[Any]:
-        stored, fields["all_chromosomes"] = requests._Stored([self.cohort, *second], ()), self.all_chromosomes
-        return requests._request(self.client, stored, self.reading, computing, **fields).submit()
+        asked, stored = replace(self.asked, computing=computing), requests._Stored([self.cohort, *second], ())
+        return requests._request(asked, stored, all_chromosomes=asked.all_chromosomes, **fields).submit()
 
     def _result(self, job: Job[Any]) -> Any:
-        self.monitor.follow(job)
+        self.asked.monitor.follow(job)
         return job.result()
 
     def _record(self, step: str, value: float | str | None, samples: int, **counts: int) -> None:
@@ -398,7 +350,7 @@ class _Stages:
             temporary=True,
             made_from=self.cohort.id,
         )
-        return self.client.upload(source)
+        return self.asked.client.upload(source)
 
 
 def _training_cutoff(markers: int, *, given: bool) -> float:

@@ -15,7 +15,7 @@ from kinmul.client.cohorts.cohort import Cohort
 from kinmul.client.cohorts.inputs import Input, read_inputs, resolve
 from kinmul.client.connection import Client, connect
 from kinmul.client.export.eigenvec import read_loadings
-from kinmul.client.requests import Computing, Monitor, PreparedJob, deleted_if_refused
+from kinmul.client.requests import AskedJob, Computing, Monitor, PreparedJob, deleted_if_refused
 from kinmul.client.results.components import Components, Projections
 from kinmul.client.transport.service import validated
 from kinmul.data.cohorts.identity import rows_in_table
@@ -64,18 +64,9 @@ def pca(
         reuse: False computes afresh although the same result is stored.
     """
     reading = Reading(missing=missing or Reading.missing, **options)
-    request = request_pca(
-        client or connect(),
-        a,
-        reading,
-        Computing(scheme=scheme, reuse=reuse),
-        Monitor(),
-        pcs=pcs,
-        train=train,
-        max_passes=max_passes,
-        approx=approx,
-        all_chromosomes=all_chromosomes,
-    )
+    computing = Computing(scheme=scheme, reuse=reuse)
+    asked = AskedJob(client or connect(), a, None, reading, computing, Monitor(), all_chromosomes)
+    request = request_pca(asked, pcs=pcs, train=train, max_passes=max_passes, approx=approx)
     return request.submit().result()
 
 
@@ -105,68 +96,44 @@ def project(
     """
     reading = Reading(missing=missing or Reading.missing, align=align, **options)
     computing = Computing(scheme=scheme, reuse=reuse)
-    request = request_projection(
-        client or connect(), b, reading, computing, Monitor(), onto=onto, all_chromosomes=all_chromosomes
-    )
-    return request.submit().result()
+    asked = AskedJob(client or connect(), b, None, reading, computing, Monitor(), all_chromosomes)
+    return request_projection(asked, onto=onto).submit().result()
 
 
 def request_pca(
-    client: Client,
-    a: Input,
-    reading: Reading,
-    computing: Computing,
-    monitor: Monitor,
-    *,
-    pcs: int,
-    train: Training | None,
-    max_passes: int,
-    approx: bool,
-    all_chromosomes: bool,
+    asked: AskedJob, *, pcs: int, train: Training | None, max_passes: int, approx: bool
 ) -> PreparedJob[Components]:
     fields = {
         "reducer": "pca",
         "pcs": pcs,
         "max_passes": max_passes,
         "approx": approx,
-        "all_chromosomes": all_chromosomes,
+        "all_chromosomes": asked.all_chromosomes,
     }
     validated(models.Submission, a="a", **fields)  # so that a mistake shows before the upload
     chosen = train if train is None or _is_mask(train) else listed_in(train)  # likewise
-    stored = requests._store(
-        client, a, None, replace(reading, autosomes_if_known=not all_chromosomes), monitor
-    )
+    stored = requests._store(asked.autosomal())
     if chosen is not None:
         with deleted_if_refused(stored.uploaded):
-            fields["train"] = numbers.to_text(_training_rows(stored.cohorts[0], chosen, monitor))
-    return requests._request(client, stored, reading, computing, **fields)
+            fields["train"] = numbers.to_text(_training_rows(stored.cohorts[0], chosen, asked.monitor))
+    return requests._request(asked, stored, **fields)
 
 
-def request_projection(
-    client: Client,
-    b: Input,
-    reading: Reading,
-    computing: Computing,
-    monitor: Monitor,
-    *,
-    onto: Onto,
-    all_chromosomes: bool,
-) -> PreparedJob[Projections]:
+def request_projection(asked: AskedJob, *, onto: Onto) -> PreparedJob[Projections]:
     """The loadings are uploaded as a second cohort, so they are as durable and as private as one."""
-    with monitor.reading():
+    with asked.monitor.reading():
         loadings = onto._labelled_loadings() if isinstance(onto, Components) else read_loadings(Path(onto))
-        given, reading = resolve(client._service, b), read_lists(reading)
+        given, reading = resolve(asked.client._service, asked.a), read_lists(asked.reading)
         [cohort] = read_inputs(
-            given, None, replace(reading, autosomes_if_known=not all_chromosomes, onto_loadings=True)
+            given, None, replace(reading, autosomes_if_known=not asked.all_chromosomes, onto_loadings=True)
         )
         held, cohort = loadings.match(cohort, reading)
         loadings.require_to_place(held, cohort)
     for note in mostly_not_found([cohort], reading):
-        monitor.note(note)
-    stored = requests._store(
-        client, cohort, replace(held, temporary=True), Reading(missing="pairwise"), monitor
-    )
-    return requests._request(client, stored, reading, computing, reducer="projection")
+        asked.monitor.note(note)
+    both = replace(asked, a=cohort, b=replace(held, temporary=True), reading=Reading(missing="pairwise"))
+    stored = requests._store(both)
+    return requests._request(asked, stored, reducer="projection")
 
 
 def _is_mask(train: Training) -> bool:

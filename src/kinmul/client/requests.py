@@ -68,6 +68,23 @@ class Monitor:
 
 
 @dataclass(frozen=True)
+class AskedJob:
+    """What the user has asked for, apart from the options of one kind of job."""
+
+    client: Client
+    a: Input
+    b: Input | None
+    reading: Reading
+    computing: Computing
+    monitor: Monitor
+    all_chromosomes: bool = False
+
+    def autosomal(self) -> "AskedJob":
+        """The same without X, Y and MT, unless the user wants those. Only plain products count them."""
+        return replace(self, reading=replace(self.reading, autosomes_if_known=not self.all_chromosomes))
+
+
+@dataclass(frozen=True)
 class PreparedJob(Generic[ResultT]):
     """A job whose cohorts are stored, ready to be submitted."""
 
@@ -108,86 +125,51 @@ def deleted_if_refused(uploaded: Sequence[Cohort]) -> Iterator[None]:
         raise
 
 
-def request_table(
-    client: Client, a: Input, b: Input | None, reading: Reading, computing: Computing, monitor: Monitor
-) -> PreparedJob[Table]:
-    cohorts = _store(client, a, b, reading, monitor, "products", job=computing.expected())
-    return _request(client, cohorts, reading, computing)
+def request_table(asked: AskedJob) -> PreparedJob[Table]:
+    cohorts = _store(asked, "products", job=asked.computing.expected())
+    return _request(asked, cohorts)
 
 
-def request_above(
-    client: Client,
-    a: Input,
-    b: Input | None,
-    reading: Reading,
-    computing: Computing,
-    monitor: Monitor,
-    *,
-    threshold: float,
-) -> PreparedJob[SparseTable]:
+def request_above(asked: AskedJob, *, threshold: float) -> PreparedJob[SparseTable]:
     fields = {"reducer": "above", "minimum": least_above(threshold)}
-    cohorts = _store(client, a, b, reading, monitor, "products", job=computing.expected(**fields))
-    return _request(client, cohorts, reading, computing, **fields)
+    cohorts = _store(asked, "products", job=asked.computing.expected(**fields))
+    return _request(asked, cohorts, **fields)
 
 
-def request_kinship(
-    client: Client,
-    a: Input,
-    b: Input | None,
-    reading: Reading,
-    computing: Computing,
-    monitor: Monitor,
-    *,
-    minimum: float | None,
-    all_chromosomes: bool,
-    new: bool = False,
-) -> PreparedJob[Pairs]:
+def request_kinship(asked: AskedJob, *, minimum: float | None, new: bool = False) -> PreparedJob[Pairs]:
     if new:
-        a, b = resolve(client._service, a), None if b is None else resolve(client._service, b)
-        if not any(isinstance(side, Cohort) and side.info.new_from for side in (a, b)):
+        asked = _resolved(asked)
+        if not any(isinstance(side, Cohort) and side.info.new_from for side in (asked.a, asked.b)):
             raise Refused(
                 "bad-input", "--new needs a stored cohort that has grown; see `kinmul cohorts append`"
             )
-    autosomal = replace(reading, autosomes_if_known=not all_chromosomes)
-    job = None if new else computing.expected(reducer="kinship", minimum=minimum)
-    cohorts = _store(client, a, b, autosomal, monitor, "kinship", job=job)
+    job = None if new else asked.computing.expected(reducer="kinship", minimum=minimum)
+    cohorts = _store(asked.autosomal(), "kinship", job=job)
     new_from = {cohort.id: first for cohort, first in zip(cohorts.cohorts, cohorts.new_from, strict=True)}
     if new and all(new_from[cohort.id] == cohort.shape[0] for cohort in cohorts.cohorts):
         with deleted_if_refused(cohorts.uploaded):
             raise Refused("bad-input", "the filters leave no sample of the latest batch, so no pair is new")
     return _request(
-        client,
+        asked,
         cohorts,
-        reading,
-        computing,
         reducer="kinship",
         minimum=minimum,
-        all_chromosomes=all_chromosomes or cohorts.is_spread,
+        all_chromosomes=asked.all_chromosomes or cohorts.is_spread,
         new_from=list(new_from.values()) if new else None,
     )
 
 
 def request_grm(
-    client: Client,
-    a: Input,
-    b: Input | None,
-    reading: Reading,
-    computing: Computing,
-    monitor: Monitor,
-    *,
-    method: Method,
-    cutoff: float | None,
-    all_chromosomes: bool,
-    markers: MarkerOptions,
+    asked: AskedJob, *, method: Method, cutoff: float | None, markers: MarkerOptions
 ) -> PreparedJob[AnyMatrix]:
     fields: dict[str, object] = {
         "reducer": "grm",
         "method": method,
         "minimum": cutoff,
-        "all_chromosomes": all_chromosomes,
+        "all_chromosomes": asked.all_chromosomes,
     }
     validated(models.Submission, a="a", **fields)  # so that a mistake shows before the upload
-    if markers.has_groups and (b is not None or cutoff is not None):
+    if markers.has_groups and (asked.b is not None or cutoff is not None):
         raise Refused(
             "bad-input",
             "--by-chr, --loco and --partition give whole matrices of one cohort; leave out B and --sparse",
@@ -196,38 +178,39 @@ def request_grm(
     def match(sources: Sequence[Source]) -> None:
         fields["marker_lists"] = markers.request(matched := markers.match(sources))
         if markers.has_groups and (unused := markers.unused_groups(matched, sources[0])):
-            monitor.note(
+            asked.monitor.note(
                 f"No marker is left of these groups, so they get no matrix: {', '.join(unused[:20])}."
             )
 
-    autosomal = replace(
-        reading,
-        autosomes_if_known=not all_chromosomes,
-        missing="pairwise" if reading.missing == "mean" else reading.missing,
-    )
-    cohorts = _store(client, a, b, autosomal, monitor, on_reading=match if markers else None)
-    if b is not None and cohorts.cohorts[0].id == cohorts.cohorts[-1].id:
+    to_store = asked.autosomal()
+    if asked.reading.missing == "mean":
+        to_store = replace(to_store, reading=replace(to_store.reading, missing="pairwise"))
+    cohorts = _store(to_store, on_reading=match if markers else None)
+    if asked.b is not None and cohorts.cohorts[0].id == cohorts.cohorts[-1].id:
         with deleted_if_refused(cohorts.uploaded):
             raise Refused("bad-input", "A and B are the same cohort; leave out B")
-    return _request(client, cohorts, reading, computing, **fields)
+    return _request(asked, cohorts, **fields)
 
 
-def _request(
-    client: Client, stored: _Stored, reading: Reading, computing: Computing, **fields: object
-) -> PreparedJob[ResultT]:
-    fields |= vars(computing) | {"missing": "pairwise" if stored.is_spread else reading.missing}
+def _request(asked: AskedJob, stored: _Stored, **fields: object) -> PreparedJob[ResultT]:
+    fields |= vars(asked.computing) | {"missing": "pairwise" if stored.is_spread else asked.reading.missing}
     ids = {side: cohort.id for side, cohort in zip("ab", stored.cohorts, strict=False)}
     with deleted_if_refused(stored.uploaded):
         work_s = comparing_alleles_s([cohort.info for cohort in stored.cohorts])
-        return PreparedJob(client, validated(models.Submission, **ids, **fields), stored.uploaded, work_s)
+        submission = validated(models.Submission, **ids, **fields)
+        return PreparedJob(asked.client, submission, stored.uploaded, work_s)
+
+
+def _resolved(asked: AskedJob) -> AskedJob:
+    """The same, with the stored cohorts in place of their names."""
+    service = asked.client._service
+    return replace(
+        asked, a=resolve(service, asked.a), b=None if asked.b is None else resolve(service, asked.b)
+    )
 
 
 def _store(
-    client: Client,
-    a: Input,
-    b: Input | None,
-    reading: Reading,
-    monitor: Monitor,
+    asked: AskedJob,
     pairs: Literal["products", "kinship"] | None = None,
     on_reading: Callable[[Sequence[Source]], None] | None = None,
     job: dict[str, object] | None = None,
@@ -237,18 +220,19 @@ def _store(
     `on_reading` is shown the filtered and matched cohorts, before anything is uploaded.
     `job` is announced to the service during a long upload.
     """
+    client, reading, monitor = asked.client, asked.reading, asked.monitor
     if reading.missing == "mean":
         raise Refused(
             "bad-input", "--missing mean is only for `grm`, and not PC-Relate's; use --missing pairwise"
         )
     client.me()  # a wrong address or token should show before the files are read
-    a, b = resolve(client._service, a), None if b is None else resolve(client._service, b)
-    given = [a] if b is None else [a, b]
+    asked = _resolved(asked)
+    given = [asked.a] if asked.b is None else [asked.a, asked.b]
     sides: Sequence[Cohort | Source] = [side for side in given if isinstance(side, Cohort)]
     lookup, markers_of, new_from = None, None, list(map(_first_newcomer, sides))
     if len(sides) < len(given) or reading.filters or on_reading:  # or else no labels need be fetched
         with monitor.reading():
-            sources = read_inputs(a, b, reading.for_upload())
+            sources = read_inputs(asked.a, asked.b, reading.for_upload())
         for note in mostly_not_found(sources, reading):
             monitor.note(note)
         if on_reading:
