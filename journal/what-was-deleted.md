@@ -1,4 +1,4 @@
-# What was deleted for 0.3.0, and what had to stay
+# What was deleted for 0.3.0 and 0.3.1, and what had to stay
 
 ## The problem
 
@@ -53,3 +53,34 @@ We did not read the 11,000 lines that were added to earlier files or written in 
 | `-p`, `-q`, `--workers` and `--scheme` on `kinship` and `grm` | | They repeat nothing, since `submit` makes only plain tables. They have a panel of their own in the help |
 | the progress line of a reused job | | It gives the job's ID |
 | the primes and the bound in the methods paragraph | | They now take one sentence |
+
+## 0.3.1
+
+The source was to end no larger than the 101,170 lines of 359f8457. The round's fixes had brought it to 104,078. **This search removed about 300 lines, so the aim is missed again.**
+
+| what | lines out | lines in | why nobody needs it |
+| --- | --- | --- | --- |
+| the keywords of the code, of reuse and of the screen, in each signature and docstring | 283 | 142 | `client/keywords.py` declares each once, and `with_options` spells them out. The functions take the same keywords |
+| six or seven arguments that a dozen functions passed on one by one | 282 | 146 | They are one `AskedJob`, which also chooses the autosomes for all kinds of job |
+| four copies of "gather, and cancel the rest", two sets of background tasks, and the coordinator's own retrying loop | 72 | 57 | `loops.py` has each once |
+| ten commands' own choice between JSON and text | 54 | 45 | `print_id` and `print_list` make it |
+
+`inspect.signature` gave the same parameters for eleven public functions before and after. Only `multiply` now shows `missing="refuse"` in place of `None`, which means the same and is still accepted.
+
+| how we looked | what it found |
+| --- | --- |
+| vulture, and each module's names against all imports | two functions of three lines that only tests call. Over 40 files of tests use one of them, so they stay |
+| keywords that no call passes | only public ones |
+| runs of five equal lines | 151 pairs. The largest were the signatures above, and most others are imports, migrations beside `schema.sql`, or unrelated code of one shape |
+| functions whose syntax trees share over 42% of their runs of five nodes | 27 pairs, of which 21 have six lines or fewer |
+| names in the page's scripts and styles, and in the C files | nothing that we could show to be unused |
+| reading about 17,000 lines: `cli/`, `ops/`, `engine/`, `supervision/`, and much of `client/` and `coordinator/` | the second and third rows above |
+
+What we tried or weighed, and left:
+
+- **One helper for the doctor's three questions to the ledger** came to one line more than the copies.
+- **One `once(key, make)`** for the examiner, the copier and the confirmations. Each has three lines in common with the others, and differs in when it forgets a result.
+- **`filelock` for the locks of nodes and backups.** A backup needs a shared lock, and a node keeps a bare descriptor for its whole life.
+- **The gates for a job's protocol** were to go with protocol 19. But jobs now demand 21 while workers of 20 still take part in a rolling upgrade.
+- **`ledger/schema.sql`,** 1,187 generated lines that nothing reads at run time. It is the only place where a newcomer sees the tables without following some 70 migrations.
+- **`__all__` beside the package's lazy imports.** Type checkers read it only if it is a literal list.
