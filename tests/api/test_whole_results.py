@@ -47,6 +47,8 @@ async def test_a_flood_waits_before_anything_is_read_and_small_results_pass(
 
     service.ledger.tables.segments, service.reader.read, service.offload.run = segments, read, offloaded
     service.ledger.cohorts.with_marker_labels.return_value = set()
+    service.ledger.tables.count_tiles.return_value = 1
+    monkeypatch.setattr(sparse, "tile_count", lambda _: 1)
     monkeypatch.setattr(sparse.ids, "lists_of", lambda _: {})
     monkeypatch.setattr(sparse, "Bundled", lambda *_: MagicMock(tiles=dict))
     for module in sparse, summaries:

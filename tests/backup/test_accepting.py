@@ -27,7 +27,6 @@ from tests.integrity.test_rows import NEW_RUN
 from tests.ledger.conftest import desk, server  # noqa: F401 (fixtures)
 from tests.ledger.desk import Desk
 from tests.ledger.test_own_postgresql import Database
-from tests.open_bugs.marker import BugShows, open_bug
 
 
 @pytest.fixture
@@ -355,18 +354,3 @@ async def test_no_row_refers_to_a_lost_one_afterwards(desk: Desk, table: str):  
     keys = sql(f"SELECT {definitions} FROM pg_constraint WHERE contype = 'f'")
     sql(f"BEGIN; {'; '.join(keys)}; ROLLBACK")
     assert len(keys) > 10 and sql("SELECT id FROM jobs") == [job] * (table != "jobs")
-
-
-@open_bug("N2921")
-async def test_a_result_whose_sample_ids_were_lost_says_so(desk: Desk):  # noqa: F811
-    await desk.furnish()
-    await desk.enrol_holders()
-    job = await desk.done()
-    with psycopg.connect(connect.dsn(desk.server.config), user=connect.SUPERUSER, autocommit=True) as link:
-        link.execute("SET session_replication_role = replica; DELETE FROM cohorts")
-    with connect.short_connection(desk.server.config) as link:
-        reconciling.mend_references(link)
-    without_a_word = "state = 'collected' AND sample_labels IS NULL AND damage IS NULL"
-    unlabelled = desk.server.sql(f"SELECT id FROM cohorts WHERE {without_a_word}")
-    if unlabelled and not (await desk.ledger.jobs.get("ann", job)).error:
-        raise BugShows

@@ -29,6 +29,7 @@ from kinmul.data.id_blocks import BlockedIds
 from kinmul.errors import Corrupt, Refused, Unavailable
 from kinmul.gateway.reading import Wanted
 from kinmul.ledger.records.tables import TableRecord
+from kinmul.planning.costs import tile_count
 from kinmul.protocol import models
 from kinmul.protocol.segments import Bundled
 
@@ -172,8 +173,8 @@ async def _read_tiles(
                 raise Refused("not-found", verdict.message)
             raise Unavailable(f"{verdict.message}; ask again")
         tiles.update(Bundled(segment.tile, segment.index, data).tiles())
-    if table.size_bytes and not segments:
-        raise not_found("job", job_id)  # it has just been deleted
+    if await service.ledger.tables.count_tiles(table.table_id) != tile_count(table.plan):
+        raise Refused("not-found", f"job {job_id} has just been deleted, or the ledger has lost part of it")
     return dict(sorted(tiles.items()))
 
 

@@ -154,7 +154,7 @@ async def committed_so_far(service: Service, job: JobRecord, fewest: int) -> byt
 
 async def labelled_side(service: Service, table: TableRecord) -> str | None:
     """Returns "A" or "B" if only that cohort has marker labels. A regression's second has no markers."""
-    if table.a == table.b or table.plan.reducer.kind == "regression":
+    if table.a == table.b or table.labels_are_lost or table.plan.reducer.kind == "regression":
         return None
     labelled = await service.ledger.cohorts.with_marker_labels(table.a, table.b)
     return None if len(labelled) != 1 else "A" if table.a in labelled else "B"
@@ -185,9 +185,16 @@ def gzip_response(gzipped_json: bytes, request: Request) -> Response:
 async def find_table(
     service: Service, user: str, job_id: str, labels_bytes: int | None = None
 ) -> TableRecord:
+    """With `labels_bytes`, the caller can do without the labels."""
     table = await service.ledger.tables.get(user, job_id, labels_bytes)
     if table is None:
         raise await _why_not(service, user, job_id, JUST_FINISHED)
+    if table.labels_are_lost and labels_bytes is None:
+        raise Refused(
+            "not-found",
+            f"the sample IDs of job {job_id} were lost with part of the ledger's disk; upload its genotypes "
+            "and submit it again. Its values are sound, and Python can still read them by their row numbers",
+        )
     return table
 
 

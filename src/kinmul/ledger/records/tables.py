@@ -44,6 +44,8 @@ class TableRecord(msgspec.Struct, frozen=True, kw_only=True):
     # If the job's second cohort is a model of ancestry. The table's `b` is then its `a`.
     model: str | None = None
     model_labels: bytes | None = None
+    # A readable job keeps its cohorts' labels, even if they have no IDs. Only a damaged ledger lacks them.
+    labels_are_lost: bool = False
 
 
 class Span(msgspec.Struct, frozen=True):
@@ -73,11 +75,12 @@ SELECT j.table_id, j.plan, j.transposed, t.version, t.ended_at AS computed_at, j
     CASE WHEN wanted THEN a.sample_labels ELSE '' END AS row_labels,
     CASE WHEN wanted THEN b.sample_labels ELSE '' END AS column_labels,
     a.label_digests ->> 'samples' AS row_digest, b.label_digests ->> 'samples' AS column_digest,
-    t.table_bytes AS size_bytes, model.id AS model, model.sample_labels AS model_labels
+    t.table_bytes AS size_bytes, model.id AS model, model.sample_labels AS model_labels,
+    a.sample_labels IS NULL OR b.sample_labels IS NULL AS labels_are_lost
 FROM jobs j JOIN jobs t ON t.id = j.table_id JOIN cohorts a ON a.id = j.a
     LEFT JOIN cohorts model ON model.id = j.b AND j.plan -> 'model' IS NOT NULL
     JOIN cohorts b ON b.id = CASE WHEN model.id IS NULL THEN j.b ELSE j.a END,
-    LATERAL (SELECT greatest(length(a.sample_labels), length(b.sample_labels)) <= %(most)s AS wanted) AS l
+    LATERAL (SELECT length(a.sample_labels) <= %(most)s AND length(b.sample_labels) <= %(most)s AS wanted) l
 WHERE {_READABLE}
 """
 _IN_SPAN = "job_id = j.table_id AND tile >= %(start)s AND tile < %(stop)s"
@@ -182,7 +185,7 @@ class Tables:
         self._database = database
 
     async def get(self, user: str, job_id: str, most_labels_bytes: int | None = None) -> TableRecord | None:
-        """Leaves the labels out if a cohort's take more than this."""
+        """Leaves the labels out if a cohort's take more than this, or are lost."""
         most = 2**31 - 1 if most_labels_bytes is None else most_labels_bytes
         rows = await self._read(_TABLE, {"user": user, "id": job_id, "most": most})
         return msgspec.convert(rows[0], TableRecord, str_keys=True) if rows else None
@@ -228,6 +231,12 @@ class Tables:
         """Those that have any bytes."""
         sql = described("(SELECT * FROM segments WHERE job_id = %(id)s AND size_bytes > 0)")
         return await self._database.read(StoredSegment, sql, {"id": job_of(table_id)})
+
+    async def count_tiles(self, table_id: str) -> int:
+        """Counts the tiles that the ledger has recorded, the empty ones too."""
+        sql = "SELECT coalesce(sum(1 + cardinality(following)), 0) AS n FROM segments WHERE job_id = %(id)s"
+        [row] = await self._database.run(sql, {"id": job_of(table_id)}, confirm=False)
+        return int(row["n"])
 
     async def lost(self, limit: int) -> list[tuple[str, str, str]]:
         """The ID, the owner and the error of each done job whose table could not be repaired."""
