@@ -17,12 +17,14 @@ from kinmul.bundled.ceph.programs import COMMAND_S, COPIES, RUN, Ceph, CommandFa
 from kinmul.bundled.ceph.reports import configure_gateway
 from kinmul.config import Config, Node
 from kinmul.net import tls
+from kinmul.store.keys import DATA
 from kinmul.supervision.children import Child, Children
 from kinmul.supervision.private_files import write_private
 
 log = logging.getLogger(__name__)
 
 QUOTA_STEP = 0.02  # a smaller change of the room is not worth a new quota
+LISTING_SHARE = 1 / 4  # of `policy.erase_within_s`, between two comparisons of the objects with the index
 SETTLE_S = 3  # after which the reports show what an order to the monitors has changed
 # For so long the index remembers a write under way, and the quota miscounts one whose gateway died.
 REMEMBER_S = 10 * 365 * 24 * 3600
@@ -81,8 +83,8 @@ def make_bucket(config: Config, node: Node, ceph: Ceph, quota: int) -> None:
 class _Setting:
     """One node keeps it up to date for all. It never waits, since its command hangs while the store does."""
 
-    def __init__(self, name: str, ceph: Ceph, children: Children) -> None:
-        self._name, self._ceph, self._children = name, ceph, children
+    def __init__(self, name: str, ceph: Ceph, children: Children, limit_s: float = COMMAND_S) -> None:
+        self._name, self._ceph, self._children, self._limit_s = name, ceph, children, limit_s
         self._command: Child | None = None
         self._value, self._began = -1, 0.0
 
@@ -101,7 +103,7 @@ class _Setting:
 
     def _is_busy(self) -> bool:
         if command := self._command:
-            if command.alive and time.monotonic() < self._began + COMMAND_S:
+            if command.alive and time.monotonic() < self._began + self._limit_s:
                 return True
             self._end_command()
             if command.process.returncode:
@@ -152,6 +154,21 @@ class Remembering(_Setting):
 
     def follow(self) -> None:
         self._follow(REMEMBER_S, _REMEMBERING)
+
+
+class Listing(_Setting):
+    """Keeps every object in the bucket's index, without which nothing would ever delete it.
+
+    A part of the index can go back alone, if an operator goes on without disks or gives up unfound objects.
+    """
+
+    def __init__(self, config: Config, ceph: Ceph, children: Children) -> None:
+        self._every_s = LISTING_SHARE * config.policy.erase_within_s
+        super().__init__("listing", ceph, children, max(COMMAND_S, self._every_s))
+        self._argv = librados.command("list-again", [config.bucket, *DATA])
+
+    def follow(self) -> None:
+        self._follow(int(time.monotonic() / self._every_s), self._argv)
 
 
 class UserKey(_Setting):
@@ -214,7 +231,7 @@ class Spreading(_Setting):
         now = {group.number: group.up for group in data}
         sizes = self._sizes(reports, {osd for osds in now.values() for osd in osds})
         self._before = self._before or now
-        if (wanted := placement.pools(len(sizes)))[placement.DATA_POOL] > len(now):
+        if (wanted := placement.pools(len(sizes)))[librados.DATA_POOL] > len(now):
             log.info("splitting the placement groups, for %d nodes", len(sizes))
             return _splitting(wanted)
         if moves := placement.moves(now, self._before, sizes):
@@ -240,7 +257,7 @@ class Spreading(_Setting):
 
 def _splitting(wanted: dict[str, int]) -> list[dict[str, object]]:
     """Only the index's groups are drawn anew. For the objects, that would move half of them at once."""
-    steps = (librados.INDEX_POOL, "pg"), (librados.INDEX_POOL, "pgp"), (placement.DATA_POOL, "pg")
+    steps = (librados.INDEX_POOL, "pg"), (librados.INDEX_POOL, "pgp"), (librados.DATA_POOL, "pg")
     return [
         {"prefix": "osd pool set", "pool": pool, "var": f"{what}_num_actual", "val": str(wanted[pool])}
         for pool, what in steps

@@ -102,6 +102,7 @@ class Supervisor:
         self._quota_cache = bucket.QuotaCache(self._ceph)
         self._key, self._keys = bucket.UserKey(config, self._ceph, children), keys.History(Path("data/keys"))
         self._remembering = bucket.Remembering(self._ceph, children)
+        self._listing = bucket.Listing(config, self._ceph, children)
         self._refilling = bucket.Refilling(config, self._ceph, children)
         self._spreading = bucket.Spreading(self._ceph, children)
         self._room: tuple[int, int, int] | None = None
@@ -327,6 +328,7 @@ class Supervisor:
         if rules.all_groups_are("active", seen):
             self._limit_the_bucket(seen)
             self._remembering.follow()
+            self._listing.follow()
             if rules.lack_an_osd(seen):
                 self._marker.epoch = seen[self._node].osd_epoch
         elif all(
@@ -349,7 +351,7 @@ class Supervisor:
 
     def _hand_over(self) -> None:
         self._room = None
-        for setting in (self._quota, self._remembering, self._refilling, self._spreading):
+        for setting in (self._quota, self._remembering, self._listing, self._refilling, self._spreading):
             setting.hand_over()
 
     def _report(self) -> Report:

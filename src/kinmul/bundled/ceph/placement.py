@@ -7,10 +7,9 @@ even out the draw does not run here. See journal/a-ceph-that-grows.md.
 from collections import Counter
 from collections.abc import Mapping
 
-from kinmul.bundled.ceph.librados import INDEX_POOL
+from kinmul.bundled.ceph.librados import DATA_POOL, INDEX_POOL
 from kinmul.bundled.ceph.programs import COPIES
 
-DATA_POOL = "default.rgw.buckets.data"
 _SMALL_POOLS = (".rgw.root", "default.rgw.log", "default.rgw.control", "default.rgw.meta")
 GROUPS_PER_NODE = 8  # so a node holds 24 copies or more, and one more than its share costs at most 4%
 
