@@ -1,15 +1,17 @@
 """An upgraded or restored ledger goes by the configuration's workers, and by those of its last jobs."""
 
+from unittest.mock import Mock
+
 import msgspec
 import pytest
 
 from kinmul.config import Node
+from kinmul.coordinator.runner import Runner
 from kinmul.ledger import dump
 from kinmul.ledger.records import members
 from kinmul.ledger.records.ownership import JobProgress
 from kinmul.protocol.members import Member
 from tests.ledger.desk import TILES
-from tests.open_bugs.marker import BugShows, open_bug
 
 ONE_NODE = ["york-0a1b2c-0", "york-0a1b2c-1"]
 TWO_NODES = [*ONE_NODE, "leeds-3d4e5f"]
@@ -154,11 +156,15 @@ async def test_releasing_a_worker_that_only_a_restore_has_listed_adds_no_machine
     assert {each.machine for each in await ledger.members.all()} == await ledger.members.machines() == {"one"}
 
 
-@open_bug("N2922")
-async def test_a_drained_worker_stays_drained_when_its_node_restarts(desk, ledger):
+@pytest.mark.parametrize("stops_in_order", [False, True])
+async def test_a_drained_worker_stays_drained_when_its_node_restarts(desk, ledger, stops_in_order):
+    """N2922."""
     await desk.enrol_holders()
     await ledger.members.drain("checker", None)
     [drained] = [member for member in await ledger.members.all() if member.draining]
-    await ledger.members.register([msgspec.structs.replace(drained, node_start="again", draining=False)])
-    if not any(member.draining for member in await ledger.members.all()):
-        raise BugShows
+    if stops_in_order:
+        await ledger.members.remove([drained.actor])
+    again = msgspec.structs.replace(drained, node_start="again", draining=False)
+    assert Runner.with_running(Mock(_engine=Mock(members={"checker": again})), [drained])[0].draining
+    await ledger.members.register([again])
+    assert [member.name for member in await ledger.members.all() if member.draining] == ["checker"]

@@ -194,8 +194,7 @@ class Runner:
 
         def latest(member: Member) -> Member:
             running = self._engine.members.get(member.name, member)
-            draining = member.draining and member.node_start == running.node_start
-            return replace(running, quarantined=member.quarantined, draining=draining)
+            return replace(running, quarantined=member.quarantined, draining=member.draining)
 
         return list(map(latest, recorded))
 
@@ -219,7 +218,8 @@ class Runner:
         ]:
             await ledger.register(new, running)
         self._registered = actors
-        if gone := [each.actor for each in self._engine.departed(recorded.values()) if not each.quarantined]:
+        departed = self._engine.departed(recorded.values())
+        if gone := [each.actor for each in departed if not (each.quarantined or each.draining)]:
             await ledger.remove(gone)
         listed, self._machines = await ledger.all(), await ledger.machines()
         self._recorded = {member.name: member for member in listed}

@@ -278,7 +278,7 @@ def _workers(config: Config) -> Iterator[str]:
     if len(pool) < 2:
         yield f"{len(pool)} workers have registered and a job needs 2; run `kinmul node worker`"
     elif sum(not one.draining for one in pool) < 2:
-        yield "a job needs 2 workers, and too many are drained; restart them, or run `kinmul workers release`"
+        yield "a job needs 2 workers, and too many are drained; run `kinmul workers release`"
     if len({one.machine for one in pool}) == 1 and (left := members.machines_that_left(config)):
         yield (
             f"only one machine has workers, so jobs wait for a second to check them; bring back one of "
@@ -291,7 +291,8 @@ def _workers(config: Config) -> Iterator[str]:
     for one in pool:
         if one.quarantined:
             yield f"{one.name} is quarantined: {one.quarantined}; test its machine, then release it"
-    peers = [Node(name=one.name, role="worker", host=one.host, port=one.port) for one in pool]
+    working = [one for one in pool if not one.draining]  # a drained machine may be switched off
+    peers = [Node(name=one.name, role="worker", host=one.host, port=one.port) for one in working]
     if closed := [node.name for node in _unreachable(peers)]:
         yield f"no connection opens to {_some(closed)}; if they run, open their ports in the firewall"
 

@@ -39,8 +39,7 @@ FROM told ORDER BY name
 ON CONFLICT (name) DO UPDATE
 SET {", ".join(f"{name} = excluded.{name}" for name in _TOLD)}, registered_at = now(),
     silent_since = NULL,
-    quarantined = coalesce(members.quarantined, excluded.quarantined),
-    draining = members.draining AND members.node_start = excluded.node_start;
+    quarantined = coalesce(members.quarantined, excluded.quarantined);
 INSERT INTO machines
 SELECT name, machine FROM json_populate_recordset(NULL::members, %(members)s::json)
 UNION SELECT machine, machine FROM unnest(%(apart)s::text[]) AS machine ORDER BY 1
@@ -140,7 +139,7 @@ class Members:
         return [row["name"] for row in await self._database.run(_NOTE_SILENCE, values, confirm=False)]
 
     async def register(self, members: Sequence[Member], running: Collection[Member] = ()) -> None:
-        """Restarting a worker's node ends its draining, but never its quarantine.
+        """Restarting a worker's node ends neither its draining nor its quarantine.
 
         On an operator's Ray on loopback a machine is one start of a Ray node, and workers move between them.
         Those that have workers `running` at once are not one that has restarted, so each is remembered.
@@ -154,8 +153,8 @@ class Members:
         await self._database.run(_REGISTER, values)
 
     async def remove(self, actors: list[str]) -> None:
-        statement = "DELETE FROM members WHERE actor = ANY(%(actors)s) AND quarantined IS NULL"
-        await self._database.run(statement, {"actors": actors})
+        query = "DELETE FROM members WHERE actor = ANY(%(actors)s) AND quarantined IS NULL AND NOT draining"
+        await self._database.run(query, {"actors": actors})
 
     async def quarantine(self, name: str, reason: str, job_id: str | None) -> None:
         """The first reason stands until an administrator releases the worker, with a newer key."""
