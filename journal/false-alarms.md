@@ -26,7 +26,7 @@ The multixacts' bound is still read a moment after the position is fixed. A bloc
 4. **Let the operator overrule it.** A node with such data now waits, and says so in its lease, where it used to exit. `accept-loss` then mends the commit log from its witnesses, and rebuilds the indexes. Only the elected node keeps its data.
 
 Our first version of step 4 only excused what had been found, and a tester broke it in three ways within half an hour ([N2911](bugs/N2911-an-accepted-blocks-keys-lead-to-new-rows.md), [N2917](bugs/N2917-backups-after-accepted-damage-do-not-restore.md), [N2912](bugs/N2912-an-accepted-commit-log-is-not-guarded.md)).
-A second tester found three more ([N2918](bugs/N2918-accepted-damage-erases-shared-chunks.md), [N2919](bugs/N2919-a-lost-long-value-ends-all-backups.md), and [N2921](bugs/N2921-a-lost-cohorts-result-has-row-numbers.md), which is open).
+A second tester found three more ([N2918](bugs/N2918-accepted-damage-erases-shared-chunks.md), [N2919](bugs/N2919-a-lost-long-value-ends-all-backups.md), and [N2921](bugs/N2921-a-lost-cohorts-result-has-row-numbers.md)).
 A guard's finding describes a state that goes on doing harm, so silencing it is not enough.
 
 A failed checksum was known only from PostgreSQL's counter, which a torn read by `pg_basebackup` raises too. It is now confirmed by reading the files, at about 15 MB/s in plain Python. numpy would be faster, but its import

@@ -12,7 +12,7 @@ Status: fixed. Found by a testing model.
 
 **Not chosen.** A small table for the lists alone would spare the rewrite of `jobs`, but would leave the keys and the files' names, and a coordinator of 0.3.0 could not run beside it.
 
-**Cost.** Calls that need `jobs` wait while it is rewritten, about twice in each period. With 50,000 jobs that took 1.6 to 1.7 s in three runs on a busy machine, so a million would take about half a minute.
+**Cost.** Calls that need `jobs` waited while it was rewritten, until [N3121](N3121-erasure-stops-all-calls.md). The planner's samples of those columns were overlooked ([N3122](N3122-the-planner-keeps-deleted-names.md)).
 
 **What stays.** The audit log, the names of cohorts and groups, and the values of `Idempotency-Key` headers, which kinmul's own client draws at random.
 

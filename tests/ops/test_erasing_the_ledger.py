@@ -27,6 +27,7 @@ def test_deleted_rows_leave_the_ledgers_files(tmp_path, replicas):
     with running(config, tmp_path) as ledgers:
         for table, name in IDS.items():
             ledgers.ask(f"CREATE TABLE {table} AS SELECT unnest(ARRAY['{name}', 'KEPT'])::bytea AS iid")
+            ledgers.ask(f"ALTER TABLE {table} ADD PRIMARY KEY (iid)")
             ledgers.ask(f"ANALYZE {table}")
         until("all to have them", lambda: nodes_by_name()[IDS["jobs"]] == replicas)
         for table in IDS:

@@ -19,6 +19,8 @@ from kinmul.ledger.database import Database
 from kinmul.protocol.tasks import PROTOCOL
 
 MIGRATION_S = 600  # a script may rewrite a long history
+TWINS = "kinmul_twins"  # the schema in which `repacking` copies a table. A migration would outdate that copy
+DROP_TWINS = f"DROP SCHEMA IF EXISTS {TWINS} CASCADE;"
 
 _LOCK = "SELECT pg_advisory_xact_lock(hashtext('kinmul migrations'));"
 _WHOLE_TABLES = "SET LOCAL enable_seqscan = on;"
@@ -90,7 +92,7 @@ async def migrate(database: Database, sequels: Mapping[str, str]) -> None:
         if name not in applied:
             with contextlib.suppress(UniqueViolation):  # another coordinator was first
                 record = f"INSERT INTO migrations VALUES ({sql.quote(name)});"
-                whole = f"{_LOCK} {_WHOLE_TABLES} {record}\n{script}{sequels.get(name, '')}"
+                whole = f"{_LOCK} {_WHOLE_TABLES} {record} {DROP_TWINS}\n{script}{sequels.get(name, '')}"
                 await database.run(whole, deadline_s=MIGRATION_S)
 
 

@@ -1,5 +1,7 @@
 """The statements by which deleted rows leave a bundled PostgreSQL's files."""
 
+import contextlib
+from collections.abc import Iterator
 from typing import Any
 
 import psycopg
@@ -8,15 +10,16 @@ from psycopg.conninfo import make_conninfo
 from kinmul.config import Config, Node
 from kinmul.errors import Unavailable
 from kinmul.ledger import connect
+from kinmul.ledger.replicas import repacking
 
-_WITH_USERS_DATA = "cohorts", "id_blocks", "jobs", "pg_statistic"
-# ANALYZE keeps some short values of each column. No plan depends on those of the packed ones.
+_WITH_USERS_DATA = "cohorts", "id_blocks", "jobs"
+# ANALYZE keeps some short values of each column. No plan depends on those that hold what users wrote.
 _DROP_STATISTICS = """DELETE FROM pg_statistic USING pg_attribute
-    WHERE (attrelid, attnum) = (starelid, staattnum) AND atttypid = 'bytea'::regtype"""
+    WHERE (attrelid, attnum) = (starelid, staattnum) AND (atttypid = 'bytea'::regtype
+        OR attrelid::regclass::text IN ('cohorts', 'jobs')
+            AND attname IN ('key', 'a_name', 'b_name', 'source'))"""
 # Requests queue behind a statement that waits for a table, so it gives way to a long reader such as a backup.
 _OPTIONS = "-c lock_timeout=500ms"
-_HAS_OLD_READER = """SELECT EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'client backend'
-    AND datname = current_database() AND backend_xmin IS NOT NULL AND xact_start < now() - interval '10 s')"""
 
 # A row's long values lie in other blocks. If one of those is lost, the row would stop every backup.
 _DROP_UNREADABLE_ROWS = """SET session_replication_role = replica;
@@ -31,11 +34,11 @@ DO $$ DECLARE name regclass; place tid; BEGIN
 
 def rewrite_sample_ids(config: Config, node: Node) -> None:
     """Copies the live rows into new files. A plain VACUUM would leave the dead ones' bytes in their pages."""
-    _run(config, node, _DROP_STATISTICS)
-    if _run(config, node, _HAS_OLD_READER):
-        raise Unavailable("a transaction can still see deleted rows, which would be copied too")
-    for table in _WITH_USERS_DATA:
-        _run(config, node, f"VACUUM FULL {table}")
+    with _connected(config, node) as connection:
+        connection.execute(_DROP_STATISTICS)
+        for table in _WITH_USERS_DATA:
+            repacking.repack(connection, table)
+        connection.execute("VACUUM FULL pg_statistic")  # it is small, and no snapshot sees its old rows now
 
 
 def is_primary(config: Config, node: Node) -> bool:
@@ -79,11 +82,17 @@ def reload_settings(config: Config, node: Node) -> None:
 
 
 def _run(config: Config, node: Node, statement: str) -> Any:
+    with _connected(config, node) as connection:
+        rows = connection.execute(statement.encode())
+        return next(iter(rows))[0] if rows.description else None
+
+
+@contextlib.contextmanager
+def _connected(config: Config, node: Node) -> Iterator[repacking.Connection]:
     own = connect.dsn_of(config, (node,))
     dsn = make_conninfo(own, user=connect.SUPERUSER, target_session_attrs="any", options=_OPTIONS)
     try:
         with psycopg.connect(dsn, autocommit=True) as connection:
-            rows = connection.execute(statement.encode())
-            return next(iter(rows))[0] if rows.description else None
+            yield connection
     except psycopg.Error as error:
         raise Unavailable(f"{node.name}: {error}") from None
