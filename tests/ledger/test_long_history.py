@@ -211,6 +211,7 @@ async def work(desk: Desk, ledger: Ledger) -> None:
     await ledger.segments.why_beyond_repair(done)
     await ledger.segments.announce_gateway("one", "start")
     await ledger.tables.reopen_unarchived(done, table.tiles[2:])
+    await ledger.tables.count_tiles(done)
     await ledger.tables.reopen_archived(done, [each.tile for each in await ledger.tables.segments(done)][1:])
     await ledger.tables.reopen((await ledger.tables.locate(BUSIEST, done, [0]))[0])
     for job in (done, repeat.id):
