@@ -56,4 +56,5 @@ records and not on a suspicion. The marks stop the service, and erase nothing wi
 `tests/ops/postgres_ha/test_busy.py` makes tens of thousands of transactions between checkpoints, with multixacts, aborts and autovacuum every second. It kills the primary, kills a standby after a flush, stops the primary in order, and cuts the
 power of all disks, dropping unsynced writes. On 0.3.0 its first two tests fail, and the ledger never recovers. With the first version of the fix it ran for 33 minutes, and no disk was given up. A testing model's own run, of 734,000 transactions on four ledgers with PostgreSQL 15, raised no suspicion either.
 
-The later version of the detector ran that file six times, and twice more on two cores until it was stopped in the last test, without an alarm. It has not had the half hour.
+The later version of the detector ran that file six times, and twice more on two cores until it was stopped in the last test, without an alarm.
+It then had its half hour, at 9961a908: `KINMUL_BUSY_S=1800` passed in 31 minutes, in one run, under `nice` on 32 cores with a load of 50 to 65. No disk was given up, and no row was lost. That was before PostgreSQL had [its preloaded library](zeros-on-a-ledgers-disk.md#a-library-between-the-disk-and-postgresql).

@@ -10,4 +10,6 @@ while it searched, so each search gave the next more to read. Each start and eac
 
 **What was changed.** The search now ends as soon as the log has explained every absent block, and then does not begin again. We first paused the test's traffic for its own searches instead. A second reader judged that less strict, so the test is as it was.
 
-**Why it stays open.** A block that changed only lately still takes a reading of the whole log, and the gain has not been measured on a busy machine. There is no expected failure, since that would be a timed test.
+**On a busy machine,** at 9961a908, the test then repeated its faults for half an hour and passed, under `nice` with a load of 50 to 65 on 32 cores. It ended 77 s after its 1,800, set-up included, so the last searches were short. Single searches were not timed.
+
+**Why it stays open.** A block that changed only lately still takes a reading of the whole log. There is no expected failure, since that would be a timed test.
