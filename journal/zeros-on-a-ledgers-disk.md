@@ -32,7 +32,7 @@ A search every minute leaves a gap, in which the primary may read a block that h
 | option | verdict |
 | --- | --- |
 | have PostgreSQL refuse blank blocks | It has no such setting and no hook at that place, and makes blank blocks itself when a table grows. |
-| intercept its reads by a preloaded library | It must know which blocks are rightly blank, through every truncation, and it is no public interface. |
+| intercept its reads by a preloaded library | At first rejected, since it seemed to need a lasting record of the rightly blank blocks. It was built in the end, as below. |
 | a trigger that refuses the first row of a lost block | The block's change is replicated although the transaction fails. |
 | compare each fetched row's key | It stops one wrong answer, and neither `not-found` nor the loss. |
 | compare indexes and tables in SQL | A scan marks the entries of a blank block as dead, which destroys the evidence. |
@@ -41,6 +41,25 @@ A search every minute leaves a gap, in which the primary may read a block that h
 | find a block that was filled again | Done, by its rows with two keys. The service then stops instead of answering wrongly for ever. |
 
 Erasing rewrites two tables with their indexes, which would destroy a lost block's witness on every replica. So a search comes first.
+
+## A library between the disk and PostgreSQL
+
+The test must come before the first use of a block, and PostgreSQL has no hook there. So it has to lie in the calls by which PostgreSQL reads. What had kept us from that was the question of which zeros are right.
+
+| how to tell | verdict |
+| --- | --- |
+| write a pattern for each rightly blank block | It changes the files' format for every tool. |
+| make those blocks holes, and blame zeros that are data | A base backup and a crash both leave right zeros as data, so it would raise false alarms. |
+| hold each read of zeros until a search has judged it | Exact, but a rightly blank block would hold up all inserts for a whole search. |
+| remember the blocks that had content in this run | Chosen. Such a block becomes blank again only by a truncation or a write, and the library sees both. Nothing is stored, so no crash, copy or upgrade can make the record wrong. |
+
+The record is a sparse file in memory with one byte for each block, at an offset that is made of the inode and the block's number. That needs no table, no lock and no limit. It takes about 130 kB for each GB, and one more system call for each block that is read from the disk or written to it.
+
+The library gives nothing up. A blank block without rows, or a mistake of its own, costs one restart. We first meant it only to fail the read, but the search does not mind a block without rows, so that read would have failed for ever.
+
+**What failed.** The first version only stopped the server, since we believed that every start waits for a search. Patroni restarts a crashed primary by itself, and that one answered with 24,993 of 25,000 rows. The library now leaves a file, beside which no server starts until the supervisor has searched.
+
+It is no public interface of PostgreSQL's. A build that reads by other calls, such as io_uring, would merely be unguarded. The bundled 18 and Debian's 15 are tested.
 
 ## False alarms
 

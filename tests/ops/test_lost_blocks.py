@@ -9,14 +9,15 @@ import subprocess
 
 import psycopg
 import pytest
+from msgspec.structs import replace
 
 from kinmul import disks
 from kinmul.bundled.postgres import blanks, blocks, commit_log, damage, erasing, wal
 from kinmul.bundled.postgres.server import Server, programs, unprivileged
 from kinmul.ledger import connect
 from kinmul.ledger.replicas import durability, files, positions
-from tests.open_bugs.marker import BugShows, open_bug
-from tests.ops.ledgers import configuration, until
+from tests.ops.ledgers import configuration, running, until
+from tests.ops.postgres_ha.test_blank_blocks import meet_a_blank_block
 
 
 def ask(server, *statements):
@@ -67,10 +68,11 @@ def write(path, content, at=0):
 
 
 @contextlib.contextmanager
-def connected(server, *more):
+def connected(server, *more, preloads=True):
     options = ["-D", server.data, "-h", server.node.host, "-p", server.node.port, "-k", ""]
     options += [f"--{key}={value}" for key, value in server.settings().items()]
-    with subprocess.Popen(unprivileged(programs(server.config) / "postgres", *options, *more)) as postgres:
+    argv = unprivileged(programs(server.config) / "postgres", *options, *more)
+    with subprocess.Popen(argv, env=os.environ | (server.preloading() if preloads else {})) as postgres:
         try:
             until("PostgreSQL to start", lambda: server.says("ready"))
             with psycopg.connect(
@@ -178,15 +180,78 @@ def test_the_log_is_read_once_however_many_tables_have_changed_since_the_checkpo
     assert len(passes) == 1 and len(passes[0]) >= 10
 
 
-@pytest.mark.parametrize("blocks", [3400, pytest.param(256, marks=open_bug("N1081"))])
-def test_a_table_keeps_its_rows_if_it_fits_into_postgresqls_memory(server, blocks):
+def test_a_table_keeps_its_rows_if_it_fits_into_postgresqls_memory(server):
     """It has 885 blocks, and an ordinary scan keeps a table only if that takes under a quarter."""
     ask(server, "INSERT INTO t SELECT generate_series(1000, 199999)", "VACUUM ANALYZE t")
-    with connected(server, f"--shared_buffers={blocks}") as connection:
+    with connected(server, "--shared_buffers=3400", preloads=False) as connection:
         files.hold_in_memory(server.config, server.node)
         write(server.data / files_of(server)[0], bytes(8192), 200 * 8192)
-        if connection.execute("SELECT n FROM t WHERE ctid = '(200,1)'").fetchone() is None:
-            raise BugShows("a row is missing, and there was no error")
+        assert connection.execute("SELECT n FROM t WHERE ctid = '(200,1)'").fetchone()
+
+
+@pytest.mark.parametrize("seen", ["read", "written"])
+@pytest.mark.parametrize(
+    "statement",
+    ["SELECT FROM t WHERE n = 45300", "SELECT count(*) FROM t WHERE n::text <> ''", "VACUUM FULL t"],
+)
+def test_postgresql_stops_at_a_blank_block_of_a_table_that_does_not_fit(server, seen, statement):
+    """N1081. That row is in block 200."""
+    filling = "INSERT INTO t SELECT generate_series(1000, 199999)"
+    if seen == "read":
+        ask(server, filling, "ANALYZE t")
+    with connected(server, "--shared_buffers=256", "--autovacuum=off", "--enable_indexonlyscan=off") as link:
+        if seen == "read":
+            assert files.read_large_tables(server.config, server.node)
+        else:
+            link.execute(filling)
+        link.execute("CHECKPOINT")
+        write(server.data / files_of(server)[0], bytes(8192), 200 * 8192)
+        with pytest.raises(psycopg.OperationalError):
+            link.execute(statement)
+        until("PostgreSQL to stop", lambda: not (server.data / "postmaster.pid").exists())
+    damage.examine_if_requested(server)
+    assert "block 200 " in server.first_loss() and not server.search_request.exists()
+
+
+def test_the_only_ledger_that_meets_a_blank_block_names_it(tmp_path):
+    with running(configuration(1), tmp_path) as ledgers:
+        [node] = ledgers.replicas
+        meet_a_blank_block(ledgers, Server(ledgers.config, node, ledgers.folder(node)))
+        assert ledgers.processes[node].wait(150)
+        assert "block 0 of the ledger's table large" in ledgers.said(node) and "accept-loss" in ledgers.said(
+            node
+        )
+
+
+def test_it_goes_on_by_itself_if_the_search_finds_no_loss(tmp_path):
+    """No index leads into that block, as when all its rows had been deleted."""
+    with running(configuration(1), tmp_path) as ledgers:
+        [node] = ledgers.replicas
+        meet_a_blank_block(ledgers, Server(ledgers.config, node, ledgers.folder(node)), indexed_from=100)
+        assert until("an answer", lambda: ledgers.ask("SELECT count(*) FROM large WHERE n = 500")) == [1]
+        assert ledgers.processes[node].poll() is None
+
+
+@pytest.mark.parametrize("tls", [False, True], ids=["bundled", "the distribution's"])
+def test_postgresql_goes_on_at_the_blank_blocks_that_it_has_made_itself(tmp_path, tls):
+    """A table that is filled in bulk grows by more blocks than it needs, also where rows have been before."""
+    config = configuration(1)
+    server = Server(replace(config, ledger_tls=tls), config.nodes_of("ledger")[0], tmp_path)
+    server.create()
+    with connected(server, "--shared_buffers=32", "--autovacuum=off") as link:
+        link.execute("CREATE TABLE t (n int); CREATE INDEX ON t (n)")
+        for emptying in "DELETE FROM t WHERE n >= 0", "TRUNCATE t":
+            for rows in 60_000, 30_000, 20_000:
+                link.execute("INSERT INTO t VALUES (-1)")
+                with link.cursor().copy("COPY t FROM STDIN") as copy:
+                    copy.write("".join(f"{n}\n" for n in range(rows)))
+                [(heap,)] = link.execute("SELECT pg_relation_filepath('t')")
+                link.execute("CHECKPOINT")
+                with (server.data / heap).open("ab") as file:  # PostgreSQL 15 does so only under contention
+                    file.write(bytes(8192))
+                assert link.execute("SELECT count(*) FROM t WHERE n::text <> '-1'").fetchall() == [(rows,)]
+                for statement in emptying, "VACUUM t", "CHECKPOINT":
+                    link.execute(statement)
 
 
 @pytest.mark.parametrize(("data", "machine", "held"), [(0, 64, 1), (3, 64, 12), (30, 64, 16), (0, 2, 0.5)])
@@ -199,9 +264,9 @@ def test_postgresqls_memory_leaves_room_for_the_data_to_grow(original, tmp_path,
 
 
 def test_a_block_of_a_large_table_that_goes_blank_is_found_by_the_next_search(server):
-    """N1081: until then its rows are missed."""
+    """Without the preloaded library, its rows are missed until then."""
     ask(server, "INSERT INTO t SELECT generate_series(1000, 99999)", "ANALYZE t")
-    with connected(server, "--shared_buffers=256") as connection:
+    with connected(server, "--shared_buffers=256", preloads=False) as connection:
         files.hold_in_memory(server.config, server.node)
         assert not damage.examine_running(server)
         write(server.data / files_of(server)[0], bytes(8192), 200 * 8192)

@@ -7,11 +7,13 @@ import pytest
 
 from kinmul.bundled.postgres import damage
 from kinmul.bundled.postgres.server import Server
+from kinmul.ledger import connect
 from tests import sound_disks
 from tests.ops.ledgers import Ledgers, until
 from tests.ops.postgres_ha.test_copying import as_superuser
 
 COPIED = "copied the data from"
+ROWS = 25_000
 
 
 @pytest.mark.parametrize("moment", ["stopped", "running", "read"])
@@ -51,6 +53,38 @@ def test_a_standby_that_has_lost_a_block_never_leads_with_it(ledgers: Ledgers, m
     for node in ledgers.roles():
         assert ledgers.ask(f"SELECT sum(n) FROM {table}", node) == [500_500]
     assert not ledgers.lost()
+
+
+def meet_a_blank_block(ledgers: Ledgers, server: Server, indexed_from: int = 0) -> None:
+    """Rows that come in bulk leave PostgreSQL's memory at once, and the lock keeps them out of it."""
+    with psycopg.connect(connect.dsn(ledgers.config), user=connect.SUPERUSER, autocommit=True) as link:
+        link.execute(f"""BEGIN; CREATE TABLE large (n int, filler text); GRANT ALL ON large TO PUBLIC;
+            CREATE INDEX ON large (n) WHERE n >= {indexed_from}""")
+        with link.cursor().copy("COPY large FROM STDIN") as copy:
+            copy.write("".join(f"{n}\t{'x' * 1000}\n" for n in range(ROWS)))
+        link.execute("COMMIT; BEGIN; LOCK large; CHECKPOINT")
+        [(heap,)] = link.execute("SELECT pg_relation_filepath('large')")
+        until("the table to be listed", lambda: heap in str(damage._listed(server)))
+        sound_disks.spoiling(server.node.name)
+        with (server.data / heap).open("r+b") as file:
+            file.write(bytes(8192))
+        with pytest.raises(psycopg.OperationalError):
+            link.execute("SELECT filler FROM large WHERE n = 0")
+        link.close()  # or it would be asked to commit
+
+
+def test_a_primary_that_meets_a_blank_block_gives_no_answer_and_no_row_is_lost(ledgers: Ledgers) -> None:
+    """N1081."""
+    primary, *_ = ledgers.roles()
+    copies = ledgers.said(primary).count(COPIED)
+    meet_a_blank_block(ledgers, Server(ledgers.config, primary, ledgers.folder(primary)))
+    assert until("an answer", lambda: ledgers.ask("SELECT count(filler) FROM large")) == [ROWS]
+    until("a sound copy", lambda: ledgers.said(primary).count(COPIED) > copies)
+    ledgers.await_whole()
+    for node in ledgers.roles():
+        assert ledgers.ask("SELECT count(filler) FROM large", node) == [ROWS]
+    assert not ledgers.lost()
+    as_superuser(ledgers, "DROP TABLE large")
 
 
 def test_a_standby_starts_although_its_note_of_a_clean_stop_is_junk(ledgers: Ledgers) -> None:

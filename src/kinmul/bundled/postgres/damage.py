@@ -66,6 +66,13 @@ def examine_stopped(server: Server) -> None:
                 examine(server)
 
 
+def examine_if_requested(server: Server) -> None:
+    """Lets a PostgreSQL that has stopped at a block of zeros start again, unless its data is set aside."""
+    if server.search_request.exists():
+        examine(server)
+        server.search_request.unlink()
+
+
 def examine_commit_log(server: Server) -> None:
     """Also brings the commit log's copy up to date, so call it after each checkpoint and each stop."""
     with contextlib.suppress(OSError):
@@ -74,20 +81,22 @@ def examine_commit_log(server: Server) -> None:
 
 def keep_examining(server: Server) -> None:
     """Runs in a thread."""
-    due_at, started_at, control = 0.0, None, b""
+    due_at, started_at, control, has_read_all = 0.0, None, b"", False
     while True:
         with contextlib.suppress(OSError):
             before, control = control, (server.data / "global" / "pg_control").read_bytes()
             if control != before:  # a checkpoint
                 examine_commit_log(server)
             if (said := _ask_postgres(server)) and started_at != said.started_at:
-                due_at, started_at = 0.0, said.started_at
+                due_at, started_at, has_read_all = 0.0, said.started_at, False
             if (began := time.monotonic()) > due_at:
                 examine_commit_log(server)  # first, since a row keeps the status that its first reader finds
                 if server.has_data:
                     files.hold_in_memory(server.config, server.node)
+                    has_read_all = has_read_all or files.read_large_tables(server.config, server.node)
+                searching = time.monotonic()
                 examine(server)
-                due_at = began + max(_REST_S, _REST_FACTOR * (time.monotonic() - began))
+                due_at = began + max(_REST_S, _REST_FACTOR * (time.monotonic() - searching))
         time.sleep(_POLL_S if started_at else _POLL_S / 10)
 
 

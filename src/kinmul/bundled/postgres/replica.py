@@ -96,6 +96,7 @@ class Replica:
 
     def _serve(self) -> None:
         """Returns whenever PostgreSQL must be started again."""
+        damage.examine_if_requested(self._server)
         self._children.wait_for(
             "etcd, and a ledger node that holds data", self._can_start, timeout_s=_START_S
         )
@@ -146,7 +147,9 @@ class Replica:
         self._lease.expired.clear()
         settings = patroni.configure(self._server, self._credentials, self._etcd)
         argv = postgres.unprivileged(sys.executable, "-m", f"{__package__}.elected_only", "patroni", settings)
-        child = children.start("patroni", argv, grace_s=5, death_signal=signal.SIGTERM)
+        child = children.start(
+            "patroni", argv, env=self._server.preloading(), grace_s=5, death_signal=signal.SIGTERM
+        )
         log.warning("%s", self._watch(child))
         child.process.kill()
         children.stop_all()
@@ -227,6 +230,8 @@ class Replica:
                     return "this primary was out of touch, and may have been replaced; standing by"
             if not server.has_data:
                 return "the data folder is gone or damaged"
+            if server.search_request.exists():
+                return "PostgreSQL has stopped at a block of zeros"
             if not (server.data / "postmaster.pid").exists():
                 server.forget_unfollowed_timelines()
             with contextlib.suppress(Unavailable):

@@ -135,6 +135,11 @@ class Server:
         return self.data / "kinmul.damage"
 
     @property
+    def search_request(self) -> Path:
+        """A file that PostgreSQL leaves if it stops at a block of zeros. It does not start beside it."""
+        return self.directory / "search-request"
+
+    @property
     def has_data(self) -> bool:
         control = self.data / "global" / "pg_control"
         return self.replacement.exists() or (not self.damage.exists() and control.exists())
@@ -168,7 +173,19 @@ class Server:
             _prepare_socket(Path(folder), self.node.port)
             settings |= {"listen_addresses": "", "unix_socket_directories": folder}
         argv = unprivileged(programs(self.config) / "postgres", "-D", self.data, *_options(settings))
-        return children.start(name, argv, stop_signal=signal.SIGINT, death_signal=signal.SIGQUIT, grace_s=30)
+        env, stop, death = self.preloading(), signal.SIGINT, signal.SIGQUIT
+        return children.start(name, argv, env=env, stop_signal=stop, death_signal=death, grace_s=30)
+
+    def preloading(self) -> dict[str, str]:
+        """Returns the environment in which PostgreSQL stops at a block that has turned to zeros.
+
+        It is empty if c/blanks.c was not compiled, or lies at a path that LD_PRELOAD cannot name.
+        """
+        library = importlib.util.find_spec(f"{__package__}._compiled")
+        if not (library and library.origin) or re.search("[ :$]", library.origin):
+            return {}
+        preloaded = f"{library.origin} {os.environ.get('LD_PRELOAD', '')}".strip()
+        return {"LD_PRELOAD": preloaded, "KINMUL_SEARCH_REQUEST": str(self.search_request)}
 
     def settings(self) -> dict[str, str]:
         """Also writes the files that they name."""

@@ -20,16 +20,15 @@ TABLES = """SELECT jsonb_agg(files ORDER BY files) FROM (
         AND pg_index_column_has_property(indexrelid, 1, 'orderable')
     GROUP BY indrelid, relname) AS tables"""
 _STATE = "SELECT max(checksum_last_failure), pg_postmaster_start_time() FROM pg_stat_database"
-# The smallest tables that together fill at most half of PostgreSQL's memory. The rest is for the indexes.
-_FITTING_TABLES = """SELECT name FROM (
+# The smallest tables fit, until they together fill half of PostgreSQL's memory. The rest is for the indexes.
+_BY_FIT = """SELECT name FROM (
     SELECT oid::regclass::text AS name, sum(relpages) OVER (ORDER BY relpages, oid) AS blocks
     FROM pg_class WHERE relkind IN ('r', 't') AND relpersistence = 'p') AS tables
-    WHERE blocks <= (SELECT setting::int / 2 FROM pg_settings WHERE name = 'shared_buffers')"""
-# A scan by position leaves its blocks in memory. An ordinary one does so only if the table is small.
-_BY_POSITION = """SET enable_seqscan = off; SET enable_indexonlyscan = off; SET jit = off;
+    WHERE (blocks <= (SELECT setting::int / 2 FROM pg_settings WHERE name = 'shared_buffers')) = %s"""
+_SCANNING = """SET enable_indexonlyscan = off; SET jit = off;
     SET max_parallel_workers_per_gather = 0; SET lock_timeout = 1"""
 _LAGS = "SELECT 1 WHERE pg_is_in_recovery() AND pg_last_wal_replay_lsn() < %s::pg_lsn"
-_FLUSH_S, _REPLAY_S, _READING_S = 30, 5, 60
+_FLUSH_S, _REPLAY_S, _READING_S, _READING_ALL_S = 30, 5, 60, 600
 
 
 class Files(NamedTuple):
@@ -70,9 +69,26 @@ def flush(config: Config, node: Node) -> None:
 
 def hold_in_memory(config: Config, node: Node) -> None:
     """Has PostgreSQL read its tables now, so that it meets no block that the disk loses later."""
-    dsn = make_conninfo(connect.dsn_of_node(config, node), user=connect.SUPERUSER)
-    with contextlib.suppress(psycopg.Error), connect.with_deadline(dsn, _READING_S) as connection:
-        connection.execute(_BY_POSITION)
-        for (table,) in connection.execute(_FITTING_TABLES).fetchall():
-            with contextlib.suppress(psycopg.errors.LockNotAvailable, psycopg.errors.UndefinedTable):
-                connection.execute(f"SELECT count(*) FROM {table} WHERE ctid >= '(0,0)'")
+    _read_tables(config, node, fitting=True)
+
+
+def read_large_tables(config: Config, node: Node) -> bool:
+    """Has it read the others, so that it stops if a block of theirs turns blank. False if it missed any."""
+    return _read_tables(config, node, fitting=False)
+
+
+def _read_tables(config: Config, node: Node, *, fitting: bool) -> bool:
+    dsn, unread = make_conninfo(connect.dsn_of_node(config, node), user=connect.SUPERUSER), 0
+    try:
+        with connect.with_deadline(dsn, _READING_S if fitting else _READING_ALL_S) as connection:
+            connection.execute(_SCANNING)
+            # A scan by position leaves its blocks in memory. An ordinary one does so only for a small table.
+            connection.execute(f"SET enable_seqscan = {not fitting}; SET enable_tidscan = {fitting}")
+            for (table,) in connection.execute(_BY_FIT, [fitting]).fetchall():
+                try:
+                    connection.execute(f"SELECT count(*) FROM {table} WHERE ctid >= '(0,0)'")
+                except (psycopg.errors.LockNotAvailable, psycopg.errors.UndefinedTable):
+                    unread += 1
+    except psycopg.Error:
+        return False
+    return not unread

@@ -64,15 +64,17 @@ def _run_alone(server: Server, children: Children) -> None:
     server.ready.touch()
     threading.Thread(target=damage.keep_examining, args=(server,), daemon=True).start()
     while True:
-        require_alive([postgres])
         _refuse_if_damaged(server)
-        if server.has_lost_its_socket:
+        if server.search_request.exists() or (postgres.alive and server.has_lost_its_socket):
             children.stop(postgres)
             postgres = _start(server, children)
+        require_alive([postgres])
         children.pause(1)
 
 
 def _start(server: Server, children: Children) -> Child:
+    damage.examine_if_requested(server)
+    _refuse_if_damaged(server)
     postgres = server.start(children, "postgres")
     children.wait_for("PostgreSQL to recover", lambda: server.says("ready"), postgres, timeout_s=3600)
     return postgres
