@@ -8,14 +8,10 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | | bug | found by |
 | --- | --- | --- |
 | R2923 | [Under very heavy traffic, a search for blank blocks takes minutes](R2923-a-search-for-blanks-is-slow-under-traffic.md) | the suite |
-| N2922 | [A drained worker gets work again as soon as its node restarts](N2922-a-restart-ends-a-draining.md) | a testing model |
 | R3072 | [A PCA may fail on a disk that is full only for a while, and its shares may fill a disk](R3072-a-pca-and-full-disks.md) | a reviewing model |
-| N2921 | [After damage was accepted, a lost cohort's result has row numbers for its sample IDs](N2921-a-lost-cohorts-result-has-row-numbers.md) | a testing model |
 | R2884 | [A coordinator's memory has no bound for all users together](R2884-no-bound-on-all-users-memory.md) | reading |
 | N2883 | [PC-Relate lists no pair of an inbred family, and names no group of over 50](N2883-pc-relate-lists-no-pair-of-an-inbred-family.md) | a testing model |
 | N2916 | [A store of four waits for its dead machine if another lost power some seconds before the rest](N2916-a-store-of-four-waits-after-an-uneven-cut.md) | a testing model |
-| N2915 | [After `start-anyway` in a store of four, deleted genotypes can stay in Ceph](N2915-start-anyway-leaves-unlisted-objects.md) | a testing model |
-| N1081 | [If the ledger has outgrown its memory, a block that goes blank is noticed only after some minutes](N1081-a-block-goes-blank-under-the-running-ledger.md) | a testing model |
 | R2621 | [Mixed traffic on one-core workers takes about twice as long as in 0.2.0](R2621-mixed-traffic-is-slower-than-in-0-2-0.md) | a run on 600 workers |
 | N1424 | [One stalled worker can make a job of a fraction of a second take half as long again](N1424-a-stall-costs-a-short-job-over-a-quarter.md) | a reviewing model |
 
@@ -23,6 +19,13 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
+| N3122 | [The planner's statistics keep deleted jobs' keys and files' names](N3122-the-planner-keeps-deleted-names.md) | a model that worked on N3121 |
+| N3121 | [All calls wait while erasure rewrites the ledger's tables](N3121-erasure-stops-all-calls.md) | a reviewing model |
+| N3120 | [After damage was accepted, the page and the HTTP API give a shorter list of pairs](N3120-a-lost-segment-shortens-a-list-of-pairs.md) | a model that looked for the kin of N2921 |
+| N2922 | [A drained worker gets work again as soon as its node restarts](N2922-a-restart-ends-a-draining.md) | a testing model |
+| N2921 | [After damage was accepted, a lost cohort's result has row numbers for its sample IDs](N2921-a-lost-cohorts-result-has-row-numbers.md) | a testing model |
+| N2915 | [After `start-anyway` in a store of four, deleted genotypes can stay in Ceph](N2915-start-anyway-leaves-unlisted-objects.md) | a testing model |
+| N1081 | [If the ledger has outgrown its memory, a block that goes blank is noticed only after some minutes](N1081-a-block-goes-blank-under-the-running-ledger.md) | a testing model |
 | N3160 | [A PCA whose matrix fits no disk can begin again instead of failing](N3160-a-matrixs-parts-crowd-each-other-out.md) | the suite |
 | N2882 | [An ancestry of under about ten on a small array is projected wrongly](N2882-a-tiny-ancestry-on-a-small-array-is-misplaced.md) | a testing model |
 | N2881 | [A `.bed` from a merge of two large studies passes without `--absent merged`](N2881-a-bed-of-two-merged-studies-passes.md) | a testing model |
