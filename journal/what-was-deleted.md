@@ -66,6 +66,7 @@ The source was to end no larger than the 101,170 lines of 359f8457. The round's 
 | ten commands' own choice between JSON and text | 54 | 45 | `print_id` and `print_list` make it |
 
 `inspect.signature` gave the same parameters for eleven public functions before and after. Only `multiply` now shows `missing="refuse"` in place of `None`, which means the same and is still accepted.
+That comparison missed that the API reference had lost those keywords, which is [N3170](bugs/N3170-the-reference-lacks-shared-options.md).
 
 | how we looked | what it found |
 | --- | --- |

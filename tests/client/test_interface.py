@@ -3,6 +3,7 @@
 import inspect
 import re
 
+import pdoc.doc
 import pytest
 
 import kinmul
@@ -38,3 +39,11 @@ def test_it_is_typed_and_documents_each_option(name):
         assert parameter.kind not in (parameter.VAR_KEYWORD, parameter.VAR_POSITIONAL)
         if parameter.default is not parameter.empty:
             assert f"    {keyword}: " in function.__doc__
+
+
+@pytest.mark.parametrize("name", ["multiply", "Client.submit"])
+def test_the_reference_shows_the_options_that_are_declared_elsewhere(name):
+    function = FUNCTIONS[name]
+    shown = pdoc.doc.Function("kinmul", name, function, (function.__module__, name))
+    assert {"missing", "workers"} <= shown.signature.parameters.keys()
+    assert "    workers: " in shown.docstring

@@ -257,6 +257,12 @@ def with_options(function: Callable[P, T]) -> Callable[P, T]:
             kind, known[name] = get_args(kind)
         named.append(inspect.Parameter(name, rest.KEYWORD_ONLY, default=known[name].default, annotation=kind))
     signature = signature.replace(parameters=named)
+    described = (f"{name}: {known[name].description}" for name in signature.parameters if name in known)
+    # Both go on the function itself, since the API reference looks behind any wrapper.
+    function.__doc__ = "\n".join(
+        [inspect.getdoc(function) or "", textwrap.indent("\n".join(described), "    ")]
+    )
+    vars(function)["__signature__"] = signature
 
     @wraps(function)
     def checked(*arguments: P.args, **keywords: P.kwargs) -> T:
@@ -264,9 +270,4 @@ def with_options(function: Callable[P, T]) -> Callable[P, T]:
             raise TypeError(f"{function.__name__}() got an unexpected keyword argument {min(unknown)!r}")
         return function(*arguments, **keywords)
 
-    described = (f"{name}: {known[name].description}" for name in signature.parameters if name in known)
-    checked.__doc__ = "\n".join(
-        [inspect.getdoc(function) or "", textwrap.indent("\n".join(described), "    ")]
-    )
-    vars(checked)["__signature__"] = signature
     return checked
