@@ -19,6 +19,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
+| N3170 | [the API reference lacks the options that functions share](N3170-the-reference-lacks-shared-options.md) | a testing model |
 | N3122 | [The planner's statistics keep deleted jobs' keys and files' names](N3122-the-planner-keeps-deleted-names.md) | a model that worked on N3121 |
 | N3121 | [All calls wait while erasure rewrites the ledger's tables](N3121-erasure-stops-all-calls.md) | a reviewing model |
 | N3120 | [After damage was accepted, the page and the HTTP API give a shorter list of pairs](N3120-a-lost-segment-shortens-a-list-of-pairs.md) | a model that looked for the kin of N2921 |
