@@ -102,14 +102,15 @@ def test_a_digest_that_is_only_claimed_is_fetched_by_nobody(cluster):
     ann.upload(anns)
     claimed, parts, staged = chunks.digest(packed_chunks(anns)[0]), packed_chunks(eves), eve.begin(eves)["id"]
     eve.ask("POST", f"/uploads/{staged}/arrived", chunks=[{"chunk": 0, "digest": claimed}])
-    job = {"a": staged, "scheme": "replicated", "workers": 5}  # of which each reads all rows
+    other = eve.upload(genotypes(6, 3, MARKERS))  # which has ended before the job is first announced
+    job = {"a": staged, "b": other, "scheme": "replicated", "workers": 5}  # of which each reads all rows
 
     def holders(digest):
         return sum(bool(cached(node, [digest])) for node in cluster.workers)
 
     def has_spread():
         eve.put(staged, 1, parts[1])  # again, if no worker has counted it in time
-        eve.ask("POST", "/expected-jobs", job=job, sent={staged: [0, 1]})
+        eve.ask("POST", "/expected-jobs", job=job, sent={staged: [0, 1], other: [0]})
         return holders(chunks.digest(parts[1])) >= 5
 
     wait_until(has_spread, "the chunk that she has sent to be fetched")

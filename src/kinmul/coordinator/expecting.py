@@ -8,7 +8,7 @@ import asyncio
 import contextlib
 import logging
 import statistics
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from itertools import compress
 
 import msgspec
@@ -43,7 +43,7 @@ class Arriving:
     """An upload, and its latest chunks that a gateway has hashed and stored."""
 
     upload: Upload
-    chunks: list[CountedChunk] = field(default_factory=list)
+    chunks: list[CountedChunk]
 
     def likely_facts(self) -> CohortFacts:
         """The cohort that it will be, if the rest is like these chunks."""

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 
 from kinmul.client.cohorts.sending import BATCH
 from kinmul.client.transport.service import ServiceConnection, validated
-from kinmul.errors import Refused, Unavailable
+from kinmul.errors import KinmulError, Unavailable
 from kinmul.protocol import models
 
 # The pause between calls grows with the upload's age, since each call reaches every worker of the job.
@@ -67,7 +67,7 @@ class Announcer:
     def _announce(self) -> None:
         began, pause_s = time.monotonic(), SHORTEST_PAUSE_S
         # An earlier service refuses the route. A client that has been closed raises a RuntimeError.
-        with suppress(Refused, RuntimeError):
+        with suppress(KinmulError, RuntimeError):
             while not self._over.wait(pause_s):
                 if all(each.sent for each in self._uploads):
                     with suppress(Unavailable):

@@ -21,7 +21,13 @@ async def expect_job(asked: models.Expectation, user: Caller, service: Served) -
     A minute after the last call, the workers drop what they have fetched, unless a job has used that cohort.
     """
     job, herald = asked.job, service.runner.herald
-    sides = {each: await _arriving(service, user.name, each, sent) for each, sent in asked.sent.items()}
+    sides: dict[str, Arriving] = {}
+    for upload_id, sent in asked.sent.items():
+        upload = await find_upload(service, user.name, upload_id)
+        if upload.state == "staging":  # the smaller of two may be a cohort by now
+            sides[upload_id] = await _arriving(
+                service, Upload(user.name, upload.id, upload.samples, upload.markers), sent
+            )
     if not (herald.is_of_use and service.runner.ready):
         return
     if not (foresight := herald.recall(user.name, job)):
@@ -38,9 +44,7 @@ async def expect_job(asked: models.Expectation, user: Caller, service: Served) -
     await asyncio.gather(*(herald.tell(foresight, side) for side in sides.values()))
 
 
-async def _arriving(service: Service, user: str, upload_id: str, sent: list[int]) -> Arriving:
+async def _arriving(service: Service, upload: Upload, sent: list[int]) -> Arriving:
     """A digest without counts is left out. It may only be claimed, and knowing a digest must open nothing."""
-    upload = await find_upload(service, user, upload_id)
     noted = await service.ledger.upload_chunks.noted(upload.id, sent)
-    counted = sorted(each for each in noted if each.missing is not None)
-    return Arriving(Upload(user, upload.id, upload.samples, upload.markers), counted)
+    return Arriving(upload, sorted(each for each in noted if each.missing is not None))
