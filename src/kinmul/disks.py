@@ -3,6 +3,7 @@
 import ctypes
 import os
 import sys
+from functools import cache
 from pathlib import Path
 from typing import NamedTuple
 
@@ -19,6 +20,7 @@ class Filesystem(NamedTuple):
 
 IN_MEMORY = ("tmpfs", "ramfs")
 _MFD_CLOEXEC = 1
+_SYNC_FILE_RANGE_WRITE = 2
 
 
 def sync(*paths: Path) -> None:
@@ -35,12 +37,23 @@ def sync(*paths: Path) -> None:
             os.close(descriptor)
 
 
+def begin_writing(path: Path) -> None:
+    """Has the system write a file to its disk now, and does not wait for that. Linux only."""
+    with path.open("rb", buffering=0) as file:
+        _libc().sync_file_range(file.fileno(), ctypes.c_int64(0), ctypes.c_int64(0), _SYNC_FILE_RANGE_WRITE)
+
+
+@cache
+def _libc() -> ctypes.CDLL:
+    return ctypes.CDLL(None, use_errno=True)
+
+
 def memory_file(content: bytes = b"") -> int:
     """Opens a nameless file that touches no disk, and returns its descriptor. Linux only.
 
     It calls the C library itself, since conda-forge builds Python without `os.memfd_create`.
     """
-    descriptor: int = ctypes.CDLL(None, use_errno=True).memfd_create(b"kinmul", _MFD_CLOEXEC)
+    descriptor: int = _libc().memfd_create(b"kinmul", _MFD_CLOEXEC)
     if descriptor < 0:
         raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
     os.write(descriptor, content)

@@ -7,6 +7,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
+from kinmul import disks
 from kinmul.data import chunks
 from kinmul.errors import Corrupt
 from kinmul.pool.spreading import Homes
@@ -71,6 +72,16 @@ async def test_it_fetches_what_it_is_told_once_and_keeps_that_for_the_job(start,
     monkeypatch.setattr(expecting, "KEPT_S", 0)
     await until(lambda: not worker.expected._uploads)
     assert cached(worker) == list(range(0, COUNT, 2)) and len(worker.store.reads) == COUNT // 2
+
+
+async def test_the_disk_is_written_steadily_only_until_the_job_comes(start, monkeypatch):
+    worker, begun, begin_writing = start(), [], disks.begin_writing
+    monkeypatch.setattr(disks, "begin_writing", lambda path: begun.append(begin_writing(path)))
+    tell(worker, range(10))
+    await until(lambda: len(cached(worker)) == 10)
+    assert len(begun) == 10
+    worker.expected.job_came(worker.store.cohort)
+    await until(lambda: not worker.disk.writes_steadily)
 
 
 async def test_an_upload_that_gets_no_job_leaves_only_what_was_there_before(start, monkeypatch):

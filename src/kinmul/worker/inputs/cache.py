@@ -11,6 +11,7 @@ from functools import partial
 from pathlib import Path
 from typing import Generic, TypeVar
 
+from kinmul import disks
 from kinmul.data.chunks import Bytes, expand
 from kinmul.data.chunks import digest as digest_of
 
@@ -120,6 +121,8 @@ class DiskCache:
     def __init__(self, directory: Path, limit: int, neighbours: Callable[[], Iterable[Path]] = tuple) -> None:
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         self.directory, self.limit = directory, limit
+        # Otherwise the system collects gigabytes, and holds up every sync on this disk while it writes them.
+        self.writes_steadily = False
         self._find_neighbours = neighbours
         self._neighbours: list[Path] = []
         self._listed_until = 0.0
@@ -199,6 +202,8 @@ class DiskCache:
         draft = f"{digest}.{threading.get_ident()}"  # a neighbour must not find half a file
         try:
             (self.directory / draft).write_bytes(data)
+            if self.writes_steadily:
+                disks.begin_writing(self.directory / draft)
             if used_at:
                 os.utime(self.directory / draft, (used_at, used_at))
             (self.directory / draft).replace(self.directory / digest)

@@ -77,6 +77,8 @@ class Expectations:
         while True:
             await self._heard.wait()
             await self._drop_forsaken()
+            # A store node may share this disk, and the upload waits for its syncs.
+            self._disk.writes_steadily = not all(each.has_job for each in self._uploads.values())
             turns = [each for each in self._uploads.values() if each.waiting and self._room_for(each)]
             if not turns or self._has_jobs():
                 await asyncio.sleep(LOOK_S)
