@@ -42,7 +42,7 @@ def main() -> None:
     parser.add_argument("--machines", type=int, default=12, help="of one worker each")
     parser.add_argument("--mb-s", type=float, default=40, help="of each machine, each way")
     parser.add_argument("--repeats", type=int, default=3)
-    parser.add_argument("--dir", help="for the nodes' folders, such as /dev/shm")
+    parser.add_argument("--dir", help="for the nodes' folders. Each run leaves its chunks in every cache")
     parser.add_argument("--keep", action="store_true", help="that folder, for its logs")
     asked = parser.parse_args()
     if INSIDE not in os.environ:

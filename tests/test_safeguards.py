@@ -604,6 +604,12 @@ POLICIES = {
         "backlog_s",
         "test_placement.py",
     ),
+    "a long upload is placed by its shape": (
+        "placement.py",
+        ">= chunks.LONG_UPLOAD",
+        "< 0",
+        "test_foresight.py",
+    ),
     "the slow are passed over": ("placement.py", "SLOW * each.slow if", "0 if", "test_placement.py"),
     "the busy are passed over": ("placement.py", "return BUSY *", "return 0 *", "test_placement.py"),
     "groups spread over machines": (
