@@ -21,7 +21,8 @@ def main() -> None:
     parser.add_argument("--slowest", type=float, default=1, help="the share of the small jobs to sum up")
     asked, jobs, groups = parser.parse_args(), defaultdict(list), defaultdict(list)
     for task in (json.loads(line) for path in asked.logs for line in path.read_text().splitlines()):
-        jobs[task["job"]].append(task)
+        if task.get("status") != "dropped":
+            jobs[task["job"]].append(task)
     small = [
         tasks
         for tasks in jobs.values()

@@ -96,13 +96,30 @@ def _trace_tasks() -> None:
     async def logged(self, task, effort):
         account.set((seconds := Counter(), inside := Counter()))
         began, file = time.time(), log()
-        with counting("task"):
-            ending = await perform(self, task, effort)
+        ending = {"status": "dropped"}  # unless it comes to its end
+        try:
+            with counting("task"):
+                ending = await perform(self, task, effort)
+        finally:
+            waits = {stage: round(each, 4) for stage, each in seconds.items() if not inside[stage]}
+            line = {
+                "job": self.context.job,
+                "kind": type(task).__name__,
+                "began": began,
+                "ended": time.time(),
+            }
+            line |= {
+                "status": ending["status"],
+                "rank": effort.rank,
+                "priority": getattr(task, "priority", 0),
+            }
+            line |= {
+                "process_cpu_s": round(time.process_time(), 3),
+                "loop_cpu_s": round(time.thread_time(), 3),
+            }
+            print(json.dumps(line | {"waits": waits | {"cpu": round(effort.cpu_s, 4)}}), file=file)
         if ending["status"] != "done":
             note_failure(type(task).__name__, ending)
-        waits = {stage: round(each, 4) for stage, each in seconds.items() if not inside[stage]}
-        line = {"job": self.context.job, "kind": type(task).__name__, "began": began, "ended": time.time()}
-        print(json.dumps(line | {"waits": waits | {"cpu": round(effort.cpu_s, 4)}}), file=file)
         return ending
 
     JobContext._turn, JobTasks._perform = counted_turn, logged
