@@ -7,7 +7,8 @@ turn comes.
 
 The clock stands at the start of the job in service, as in start-time fair queuing. So researchers who all
 have work waiting get equal shares, however many jobs each has, and whoever had the pool alone owes nothing
-for it.
+for it. It keeps up with the time of day only while the pool keeps its promises, so small jobs also pass when
+the pool is overloaded.
 
 A job's work is a forecast at first. If it really takes far more, its owner moves its rank back accordingly.
 """
@@ -37,7 +38,7 @@ def rank(
     that have passed any which still runs, or the latest of them. `served_work` is that of all, if known.
     """
     work_s = _work_s(pool_rate)
-    clock = max(now, in_service[0] - in_service[1] * work_s) if in_service else now
+    clock = _clock(now, work, in_service, work_s) if in_service else now
     start = max([clock, *(its_rank for its_rank, other in own_served if other <= SAME_SIZE * work)])
     if served_work is not None:
         # The clock falls back when somebody's batch ends. Ranks from before then hold that batch's work too.
@@ -54,6 +55,19 @@ def moved(job: Ranked, had: float, pool_rate: float) -> Ranked:
     """
     its_rank, work = job
     return (its_rank + (had - work) * _work_s(pool_rate), had) if had > OUTGROWN * work > 0 else job
+
+
+def _clock(now: float, work: float, in_service: Ranked, work_s: float) -> float:
+    """Returns the time from which a new job of so much `work` counts.
+
+    Once the job in service is overdue, the time of day would put every new job behind all that are waiting.
+    The clock then stays within that job: at its end, or only as far into it as the new job is long.
+    """
+    its_rank, its_work = in_service
+    its_start = its_rank - its_work * work_s
+    if its_rank < now:
+        return min(its_rank, its_start + work * work_s)
+    return max(now, its_start)
 
 
 def _work_s(pool_rate: float) -> float:

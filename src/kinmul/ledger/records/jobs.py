@@ -200,15 +200,17 @@ def _passing(order: str, limit: int) -> str:
 
 
 # A popular table has thousands of jobs, so only the newest few with each content are looked at.
+# A job that waits for something is not in service, or it would stop the clock of the ranks.
 # A restore sets the clocks back, and an earlier version's jobs have not noted theirs.
 _PRECEDENTS = f"""
 WITH running AS MATERIALIZED (
-    SELECT rank, work, accepted_at FROM jobs
+    SELECT rank, work, accepted_at, strpos(progress::text, '"waiting_for":"') > 0 AS waits FROM jobs
     WHERE active AND state = 'running' AND NOT computed AND waits_for_bytes IS NULL),
 own AS ({_passing("DESC", LATEST_SERVED)}), earliest AS ({_passing("ASC", 1)})
 SELECT {_KEY_TAKEN} AS key_taken,
     (SELECT coalesce(json_agg(work), '[]') {_UNFINISHED}) AS unfinished,
-    (SELECT json_build_array(rank, work) FROM running ORDER BY rank LIMIT 1) AS in_service,
+    (SELECT json_build_array(rank, work) FROM running WHERE waits IS NOT true ORDER BY rank LIMIT 1)
+        AS in_service,
     (SELECT coalesce(json_agg(json_build_array(rank, work)), '[]') FROM (
         SELECT * FROM own WHERE state = 'done' ORDER BY accepted_at DESC LIMIT 40) AS latest) AS served,
     (SELECT work FROM (SELECT {_CLOCK} - users_clock AS work FROM earliest ORDER BY accepted_at LIMIT 1)
