@@ -105,10 +105,13 @@ class WorkerSession:
         """The tenants that may use it. A worker that has been downgraded keeps the others too."""
         return tuple(each for each in self.tenants.values() if self.speaks(each.protocol))
 
-    def backlog_s(self, rank: float = math.inf) -> float:
-        """The work on this worker that a job of this rank has to wait for."""
+    def loads_before(self, rank: float) -> list[Load]:
+        """The jobs on this worker that a job of this rank has to wait for."""
         own = (tenant.load_on(self.member.name) for tenant in self.tenants.values())
-        return sum(load.remaining_s for load in (*self.loads, *own) if load and load.rank < rank)
+        return [load for load in (*self.loads, *own) if load and load.rank < rank]
+
+    def backlog_s(self, rank: float = math.inf) -> float:
+        return sum(load.remaining_s for load in self.loads_before(rank))
 
 
 class Pool:

@@ -27,8 +27,13 @@ WAITS = {
 
 
 class Outlook:
-    def __init__(self, state: JobState, forecast_s: float, tiles: int, earlier_s: float) -> None:
-        """The forecast is for all of the job's `tiles`. Earlier owners have taken `earlier_s` over some."""
+    def __init__(
+        self, state: JobState, forecast_s: float, tiles: int, earlier_s: float, held_s: float = 0
+    ) -> None:
+        """The forecast is for all of the job's `tiles`.
+
+        It started `earlier_s` ago. For `held_s` of those it waited for its turn, and otherwise had other owners.
+        """
         self._state = state
         self._forecast_s, self._tiles, self._earlier_s = forecast_s, tiles, earlier_s
         self._began, self._was_begun = state.now, state.tiles_left < tiles
@@ -37,8 +42,11 @@ class Outlook:
         self._lasted_s: dict[str, float] = defaultdict(float)  # by cause
         self._said: dict[str, str] = {}  # by cause, the last time that it held
         self._cause: str | None = None
-        if earlier_s > SLOW_S:
-            self._lasted_s["takeover"] = earlier_s - forecast_s * (1 - state.tiles_left / tiles)
+        if held_s:
+            self._lasted_s["outranked"] = held_s
+            self._said["outranked"] = f"its workers have had to do more urgent jobs first, for {held_s:.1f} s"
+        if earlier_s - held_s > SLOW_S:
+            self._lasted_s["takeover"] = earlier_s - held_s - forecast_s * (1 - state.tiles_left / tiles)
             self._said["takeover"] = "it was interrupted, and a coordinator has had to take it up again"
 
     @property

@@ -5,6 +5,7 @@ import contextlib
 import functools
 import itertools
 import logging
+import math
 import secrets
 import time
 from collections.abc import Awaitable, Callable, Sequence
@@ -52,6 +53,7 @@ SHORT_S, SHORT_TICK_S = 1.0, 0.02  # a job with less time left than the first ti
 # The scan for late tasks goes through all that are under way, so it may take only this share of the time. If
 # it could fill the event loop, reports would lie unread, and their tasks would look late too.
 SCAN_SHARE, LONGEST_REST_S = 0.03, 1.0
+HELD = "its turn: the workers are busy with more urgent jobs"
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -92,6 +94,9 @@ class OwnedJob:
         self.claim = claim
         self.protocol = claim.plan.protocol
         self.remaining_s = 0.0
+        self.is_held = False  # it deals no task until `let_go`
+        self.dealt_at = -math.inf  # when it dealt its first
+        self._held_s = 0.0
         self._pool = pool
         self._ledger = ledger
         self._watchdog = watchdog
@@ -126,16 +131,20 @@ class OwnedJob:
         finally:
             self._leave_workers()
 
+    def let_go(self) -> None:
+        self.is_held, self._held_s = False, time.monotonic() - self._began
+        self.tick()
+
     @_step
     def tick(self) -> None:
         now = time.monotonic()
-        if self._over:
+        if self._over or self.is_held:
             return
         if self._job is None:
             workers = self._first_workers() if self._pool.live_count else []
             if not any(each.live for each in workers):
                 return
-            claim, self._survey_at = self.claim, now + SURVEY_EVERY_S
+            claim, self.dealt_at, self._survey_at = self.claim, now, now + SURVEY_EVERY_S
             self._job = JobScheduler(
                 claim.table_id,
                 claim.epoch,
@@ -158,6 +167,7 @@ class OwnedJob:
                 forecast_s,
                 costs.tile_count(claim.plan) - claim.plan.old_tiles,
                 self._earlier_s,
+                self._held_s,
             )
         if now >= self._survey_at:
             self._survey_at = now + SURVEY_EVERY_S
@@ -445,7 +455,8 @@ class OwnedJob:
             done = claim.plan.stripe_count - len(open_stripes(claim.plan, claim.done))
             shown = max(done, claim.stripes_shown)
             lack = "none that answers has been upgraded" if self._pool.live_count else "none is answering"
-            return JobProgress([], shown, f"workers: {lack}", cpu_s=claim.cpu_s_shown)
+            reason = HELD if self.is_held else f"workers: {lack}"
+            return JobProgress([], shown, reason, cpu_s=claim.cpu_s_shown)
         slots, earlier = job.state.slots, self.claim.cpu_s_shown
         self._move_rank(job)
         return JobProgress(

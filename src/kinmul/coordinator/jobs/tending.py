@@ -10,6 +10,7 @@ from kinmul.errors import Unavailable
 from kinmul.ledger.records.segments import job_of
 from kinmul.planning import costs
 from kinmul.pool.sessions import TICK_S, Pool, WorkerSession
+from kinmul.scheduling import starting
 
 log = logging.getLogger(__name__)
 
@@ -32,6 +33,7 @@ class Tender:
 
     async def see_through(self, job: OwnedJob) -> None:
         """Returns and raises as `OwnedJob.run` does."""
+        job.is_held = self._must_wait(job.claim.rank)
         if costs.tile_count(job.claim.plan) > MANY_TILES:
             await self._start_in_turn(job)
         self._started.add(job)
@@ -49,8 +51,24 @@ class Tender:
 
     async def _tick(self) -> None:
         self._pool.tick()
+        held = sorted((job for job in self._started if job.is_held), key=lambda job: job.claim.rank)
         for job in list(self._started):
             job.tick()
+        for job in held:
+            if self._must_wait(job.claim.rank):
+                break
+            job.let_go()
+
+    def _must_wait(self, rank: float) -> bool:
+        since = time.monotonic() - starting.UNSEEN_S
+        unseen = [job for job in self._started if job.dealt_at > since and job.claim.rank < rank]
+
+        def ahead(name: str) -> starting.Ahead:
+            session, loads = self._pool.sessions[name], (job.load_on(name) for job in unseen)
+            unseen_s = sum(load.remaining_s for load in loads if load)
+            return starting.Ahead(len(session.loads_before(rank)), session.usage, unseen_s)
+
+        return starting.must_wait([ahead(name) for name in self._pool.sample()])
 
     async def _release_leftovers(self) -> None:
         """A worker reports them until it has been told, so a release that is lost is sent again."""
