@@ -57,6 +57,7 @@ class TaskEnded:
 @dataclass(frozen=True, slots=True)
 class TimePassed:
     lag_s: float = 0  # by which a busy coordinator or driver makes a task look longer
+    is_crowded: bool = False  # the pool has more jobs than it can work on
 
 
 Event = PoolSeen | Outranked | WorkerUp | WorkerSilent | WorkerDown | WorkerReleased | TaskEnded | TimePassed

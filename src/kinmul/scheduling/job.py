@@ -90,7 +90,10 @@ class JobScheduler:
         state.keeps_to_squads = bool(plan.sampling) and plan.systematic and fetches_rows
         state.all_check = costs.outruns_spares(plan, timing)
         state.with_parity = plan.systematic and costs.parity_pays(plan, timing, typical.threads)
-        self._lateness = Lateness(state, 2 * timing.product_s, 2 * timing.check_s, 2 * timing.first_fetch_s)
+        health = health or Health()
+        self._lateness = Lateness(
+            state, health, 2 * timing.product_s, 2 * timing.check_s, 2 * timing.first_fetch_s
+        )
         longest_s = max(LONGEST_BATCH_S, costs.shortest_batch_s(plan) / OWNER_SHARE)
         most = min(largest_batch(plan, typical), typical.threads * max(1, int(longest_s / timing.product_s)))
         if plan.reducer.minimum is None:
@@ -103,7 +106,7 @@ class JobScheduler:
         self._covering = Covering(state, self._products, self._tiles)
         self._links = Links(state)
         self._probing = Probing(state)
-        self._judging = Judging(state, self._tiles, self._links, health := health or Health())
+        self._judging = Judging(state, self._tiles, self._links, health)
         self._troubles = Troubles(state, health, self._lateness.hung)
         self._has_room = cache(partial(has_room, plan))
         roomy = [worker for worker in pool if self._has_room(worker.memory_bytes)]
@@ -120,7 +123,8 @@ class JobScheduler:
                 case TaskEnded(name, outcome):
                     reporters.add(slot := state.by_name[name])
                     self._task_ended(slot, outcome)
-                case TimePassed(lag_s):
+                case TimePassed(lag_s, is_crowded):
+                    self._lateness.is_crowded = is_crowded
                     self._time_passed(lag_s)
                 case PoolSeen(workers, machines):
                     self._see(workers, machines)

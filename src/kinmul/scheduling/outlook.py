@@ -32,7 +32,7 @@ class Outlook:
     ) -> None:
         """The forecast is for all of the job's `tiles`.
 
-        It started `earlier_s` ago. For `held_s` of those it waited for its turn, and otherwise had other owners.
+        It started `earlier_s` ago. It waited `held_s` of those for its turn, and otherwise had other owners.
         """
         self._state = state
         self._forecast_s, self._tiles, self._earlier_s = forecast_s, tiles, earlier_s

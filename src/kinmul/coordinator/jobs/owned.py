@@ -95,6 +95,7 @@ class OwnedJob:
         self.protocol = claim.plan.protocol
         self.remaining_s = 0.0
         self.is_held = False  # it deals no task until `let_go`
+        self.is_crowded = False  # as in `TimePassed`
         self.dealt_at = -math.inf  # when it dealt its first
         self._held_s = 0.0
         self._pool = pool
@@ -180,7 +181,7 @@ class OwnedJob:
         self._decide()  # reports that have arrived come first, and do not count as time spent scanning
         if now >= self._next_scan_at:
             began = time.thread_time()
-            self._events.append(TimePassed(self._pool.round_trip_s))
+            self._events.append(TimePassed(self._pool.round_trip_s, self.is_crowded))
             self._decide()
             self._next_scan_at = now + min(LONGEST_REST_S, (time.thread_time() - began) / SCAN_SHARE)
         # The runner's ticks are too far apart for a job that takes a fraction of a second.

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections.abc import Awaitable, Callable
 
@@ -52,7 +53,9 @@ class Tender:
     async def _tick(self) -> None:
         self._pool.tick()
         held = sorted((job for job in self._started if job.is_held), key=lambda job: job.claim.rank)
+        is_crowded = bool(self._started) and self._must_wait(math.inf)
         for job in list(self._started):
+            job.is_crowded = is_crowded
             job.tick()
         for job in held:
             if self._must_wait(job.claim.rank):

@@ -5,6 +5,7 @@ from collections.abc import Mapping
 
 from kinmul.planning.costs import connecting_s
 from kinmul.protocol.tasks import Audit, Decode, Multiply
+from kinmul.scheduling.health import Health
 from kinmul.scheduling.state import JobState, Run, RunState, Slot, SlotState
 
 # Late is half as long again as four in five recent tasks took. The slack covers a report's way back.
@@ -13,6 +14,7 @@ SPREAD = 1.6  # times the median, at most. Many slow machines would otherwise se
 # When more than this share of the workers are late, they have a common cause, such as other jobs or a busy
 # store, and repeating their work would add to it. The rest must then be this many times later.
 # Each worker that has got through all its tasks speaks against such a cause, and allows one more to be late.
+# A crowded pool is such a cause for every worker that is well, since a repeat would queue just as long.
 LATE_SHARE, COMMON_CAUSE_FACTOR = 0.15, 8
 MOST_PATIENCE = 64  # each further attempt at a task gets twice the time, up to this factor in all
 HUNG_S = 120.0  # a worker can go on answering while its disk hangs
@@ -46,8 +48,11 @@ class Pace:
 
 
 class Lateness:
-    def __init__(self, state: JobState, product_s: float, check_s: float, fetch_s: float) -> None:
-        self._state = state
+    def __init__(
+        self, state: JobState, health: Health, product_s: float, check_s: float, fetch_s: float
+    ) -> None:
+        self._state, self._health = state, health
+        self.is_crowded = False  # as in `TimePassed`
         self._guesses = {"product": product_s, "tile": check_s}
         self._fetch_s = fetch_s
         self._paces: dict[tuple[str, bool], Pace] = {}
@@ -107,6 +112,7 @@ class Lateness:
                     )
             elif run.state is RunState.RUNNING and age_s > self._limit_s(run) + report_delay_s:
                 rare = run.slot in late or len(late) < max(2, LATE_SHARE * len(state.slots)) + idle
+                rare &= not self.is_crowded or self._health.is_unwell(run.slot.name, state.now)
                 if rare or age_s > self._limit_s(run, COMMON_CAUSE_FACTOR):
                     late.add(run.slot)
                     self._give_up_on(run)
