@@ -96,3 +96,10 @@ async def test_a_clock_that_a_restore_has_set_back_tells_nothing(desk: Desk, led
     await ledger.ownership.commit(await run(desk, "ann", 10), 1, TILES, JobProgress(), finished=True)
     desk.server.sql("UPDATE totals SET work = 0")
     assert (await ledger.jobs.precedents("ann", None, [])).served_work is None
+
+
+async def test_a_job_that_waits_for_something_does_not_set_the_clock_of_the_ranks(desk: Desk, ledger: Ledger):
+    stuck, _ = await run(desk, "ann", 10), await run(desk, "admin", 100)
+    for waiting_for, rank in (None, 10), ("a worker on another machine", 100), (None, 10):
+        await ledger.ownership.commit(stuck, 1, [], JobProgress(waiting_for=waiting_for), finished=False)
+        assert (await ledger.jobs.precedents("bob", None, [])).in_service[0] == rank

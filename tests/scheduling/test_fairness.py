@@ -102,3 +102,49 @@ def test_a_job_that_has_outgrown_its_forecast_gets_its_turn_no_later_than_if_tha
     running = fairness.moved((fairness.rank(0, RATE, [], RATE), RATE), 100 * RATE, RATE)
     assert running[0] == pytest.approx(fairness.rank(0, 100 * RATE, [], RATE))
     assert fairness.moved(running, 100 * RATE, RATE) == running, "it waits, and so its rank stands still"
+
+
+def overloaded(arrivals: list[tuple[float, str, float]], speed: float) -> list[tuple[Job, float]]:
+    """Each job with its seconds, on a pool that has only `speed` times the rate that the ranks count on."""
+    jobs: list[Job] = []
+    ended: list[tuple[Job, float]] = []
+    now, arrivals = 0.0, sorted(arrivals, reverse=True)
+    while jobs or arrivals:
+        while arrivals and arrivals[-1][0] <= now:
+            _, user, work = arrivals.pop()
+            head = min(jobs, key=lambda job: job.rank, default=None)
+            oldest = min((job.accepted_at for job in jobs), default=now)
+            passed = [
+                (job.rank, job.work) for job, _ in ended if job.user == user and job.accepted_at > oldest
+            ]
+            own = [job.work for job in jobs if job.user == user]
+            rank = fairness.rank(now, work, own, RATE, head and (head.rank, head.work), passed[-40:])
+            jobs.append(Job(user, work, rank, now))
+        now += STEP_S
+        if first := min(jobs, key=lambda job: job.rank, default=None):
+            first.done += speed * RATE * STEP_S
+            if first.done >= first.work:
+                jobs.remove(first)
+                ended.append((first, now - first.accepted_at))
+    return ended
+
+
+def test_small_jobs_pass_also_when_the_pool_is_far_behind_the_ranks():
+    """N3110. Each medium job takes a second, and three come in that time."""
+    medium = [(number / 3, f"m{number % 30}", 2e13) for number in range(180)]
+    small = [(second + 0.1, f"s{second % 10}", 5e11) for second in range(60)]
+    ended = overloaded(medium + small, speed=0.2)
+    assert max(seconds for job, seconds in ended if job.user.startswith("s")) < 1.5
+
+
+def test_a_large_job_gets_its_turn_in_an_overload_that_goes_on():
+    """Ten researchers may each pass it with as much work as it has, which takes the pool ten seconds."""
+    stream = [(number / 5, f"s{number % 10}", 1e13) for number in range(1500)]
+    ended = overloaded([(1, "large", 2e14), *stream], speed=0.2)
+    assert next(seconds for job, seconds in ended if job.user == "large") < 11 * 10 + 10
+
+
+def test_overdue_jobs_of_one_size_keep_their_order():
+    """Otherwise the clock could stand still, and a job that is queued would never become the most urgent."""
+    overdue = fairness.rank(0, 1e12, [], RATE), 1e12
+    assert fairness.rank(100, 1e12, [], RATE, overdue) == pytest.approx(2 * overdue[0])

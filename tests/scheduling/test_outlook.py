@@ -17,9 +17,9 @@ PLAN = plan(Request(a=cohort(25_000), b=cohort(25_000, name="b")), POOL)
 class Watched(Timed):
     """Keeps what the outlook said at each half second."""
 
-    def __init__(self, lag_s=0.0, earlier_s=0.0, usage=lambda _: Usage(working=0.5)):
+    def __init__(self, lag_s=0.0, earlier_s=0.0, held_s=0.0, usage=lambda _: Usage(working=0.5)):
         super().__init__(PLAN, POOL)
-        self.outlook = Outlook(self.job.state, HEALTHY_S, costs.tile_count(PLAN), earlier_s)
+        self.outlook = Outlook(self.job.state, HEALTHY_S, costs.tile_count(PLAN), earlier_s, held_s)
         self.said, self.lag_s, self.usage = [], lag_s, usage
         self.at(0.5, self.look)
 
@@ -91,3 +91,10 @@ def test_a_brief_wait_is_not_blamed_for_a_long_delay():
     job = Watched(usage=lambda now: Usage(inputs=1) if now < 1.2 else Usage(working=1)).impair(slowness=3)
     job.run()
     assert "its forecast was too low" in job.outlook.slow_because
+
+
+def test_a_job_that_waited_for_its_turn_says_so_and_teaches_the_forecasts_nothing():
+    job = Watched(earlier_s=30, held_s=30)
+    job.run()
+    assert job.outlook.slow_because == "its workers have had to do more urgent jobs first, for 30.0 s"
+    assert job.outlook.unhindered_s is None

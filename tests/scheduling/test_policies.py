@@ -18,7 +18,7 @@ from kinmul.protocol.tasks import Check, Decode, Multiply
 from kinmul.scheduling.events import Outranked, WorkerDown, WorkerSilent, WorkerUp
 from kinmul.scheduling.policies.lateness import Pace
 from tests.scheduling.examples import cohort, pool
-from tests.scheduling.timed import Timed, Worker
+from tests.scheduling.timed import SILENT_S, Timed, Worker
 
 SIDE = 768
 BOTH_WAYS = pytest.mark.parametrize("batched", [True, False], ids=["in batches", "tile by tile"])
@@ -151,6 +151,35 @@ def test_when_all_become_slow_together_few_products_are_repeated(batched):
     slow_down(world.workers.values(), 7, (8 * world.timing.product_s, math.inf))
     world.run()
     assert repeats(world) < 48  # one for each worker
+
+
+def test_in_a_crowded_pool_a_worker_that_is_well_keeps_the_tasks_whose_rows_are_queued():
+    """N3111."""
+    calm, crowded = job(10), job(10)
+    crowded.is_crowded = True
+    for world in calm, crowded:
+        world.groups[0][0].inputs_at = 8 * world.timing.product_s
+        world.run()
+    assert repeats(calm) and not repeats(crowded)
+
+
+@pytest.mark.parametrize("fault", [{"stalled_at": 0.3}, {"slowness": 7}], ids=["stalled", "short of CPU"])
+def test_a_straggler_is_passed_as_quickly_in_a_crowded_pool(fault):
+    calm, crowded = job(10), job(10)
+    crowded.is_crowded = True
+    for world in calm, crowded:
+        vars(straggler := world.groups[0][0]).update(fault)
+        if "slowness" in fault:
+            world.job._lateness._health.reported(straggler.view.name, 0, cpu_s=1, wall_s=7, now=1e6)
+        else:
+            world.at(0.3 + SILENT_S, world.job._lateness._health.fell_silent, straggler.view.name)
+    assert crowded.run() == calm.run()
+
+
+def test_a_worker_that_hangs_without_a_sign_is_still_passed_in_a_crowded_pool():
+    world = job(40)
+    world.is_crowded, world.groups[0][0].inputs_at = True, 1e6
+    assert rounds(world) < 1.25 * 40 * 4 / 5
 
 
 def test_a_pool_that_is_slower_than_its_forecast_soon_stops_repeating():

@@ -63,6 +63,7 @@ class Timed:
     """Without `timeouts` the scheduler never hears that time passes or that a worker is silent."""
 
     checks_take_cores = True  # from parity. They never do from other products
+    is_crowded = False
 
     def __init__(self, plan, pool, *, timeouts=True, done=(), **options):
         self.plan, self.timeouts = plan, timeouts
@@ -116,7 +117,7 @@ class Timed:
             self.inbox.append(
                 PoolSeen([replace(w.view, live=n not in down) for n, w in self.workers.items()])
             )
-        self.inbox.append(TimePassed())
+        self.inbox.append(TimePassed(is_crowded=self.is_crowded))
         self.decide()
         self.at(TICK_S, self.tick, number + 1)
 
