@@ -29,7 +29,7 @@ class World:
 
     def __init__(self):
         self.pool, self.jobs, self.tasks = Pool("one", Mock(), 1e8), {}, {}
-        self.pool.tick = self.pool.send = Mock()
+        self.pool.tick, self.pool.send = Mock(), Mock()
         blank = {field.name: field.type() for field in msgspec.structs.fields(Member) if field.required}
         shared = "name", "machine", "rate", "cores", "memory_bytes"
         facts = ({name: getattr(view, name) for name in shared} | {"protocol": PROTOCOL} for view in VIEWS)
@@ -92,6 +92,15 @@ async def test_another_coordinators_jobs_count_if_they_are_more_urgent(world):
     world.report(BUSY, other_ranks=(10, 20, 30))
     await world.claim(40, 25, plan=TINY)
     assert await world.dealt() == [10, 20, 25, 30]
+
+
+async def test_a_job_that_waits_for_another_coordinators_has_the_workers_asked_for_news(world):
+    world.report(BUSY, other_ranks=(10, 20, 30))
+    await world.claim(40)
+    assert 40 not in await world.dealt()
+    assert {call.args[0] for call in world.pool.send.call_args_list} == set(world.pool.sessions)
+    world.report(BUSY, other_ranks=(20, 30))
+    assert 40 in await world.dealt()
 
 
 async def test_a_job_is_not_held_while_most_workers_could_take_it(world):

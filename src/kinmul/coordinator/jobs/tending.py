@@ -3,7 +3,9 @@
 import asyncio
 import logging
 import math
+import random
 import time
+from collections import deque
 from collections.abc import Awaitable, Callable
 
 from kinmul.coordinator.jobs.owned import OwnedJob
@@ -18,6 +20,9 @@ log = logging.getLogger(__name__)
 LEFTOVERS_EVERY_S = 1.0
 ARCHIVED_EVERY_S = 10.0
 MANY_TILES = 20_000  # setting up a job of so many holds the event loop for about 50 ms
+# A worker does not report each job of other owners that ends. So some are asked at each tick while a job is
+# held, and the latest answers decide.
+ASKED_PER_TICK, ANSWERS = 8, 24
 
 
 class Tender:
@@ -25,6 +30,7 @@ class Tender:
         self._pool = pool
         self._started: set[OwnedJob] = set()
         self._large_start = asyncio.Lock()
+        self._asked: deque[str] = deque(maxlen=ANSWERS)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
@@ -52,26 +58,34 @@ class Tender:
 
     async def _tick(self) -> None:
         self._pool.tick()
-        held = sorted((job for job in self._started if job.is_held), key=lambda job: job.claim.rank)
         is_crowded = bool(self._started) and self._must_wait(math.inf)
         for job in list(self._started):
             job.is_crowded = is_crowded
             job.tick()
-        for job in held:
+        self._let_go_in_order()
+
+    def _let_go_in_order(self) -> None:
+        for job in sorted((job for job in self._started if job.is_held), key=lambda job: job.claim.rank):
             if self._must_wait(job.claim.rank):
-                break
+                names = self._pool.sample()
+                for name in random.sample(names, min(ASKED_PER_TICK, len(names))):
+                    self._pool.send(name)
+                    self._asked.append(name)
+                return
             job.let_go()
+        self._asked.clear()
 
     def _must_wait(self, rank: float) -> bool:
         since = time.monotonic() - starting.UNSEEN_S
         unseen = [job for job in self._started if job.dealt_at > since and job.claim.rank < rank]
 
-        def ahead(name: str) -> starting.Ahead:
-            session, loads = self._pool.sessions[name], (job.load_on(name) for job in unseen)
+        def ahead(session: WorkerSession) -> starting.Ahead:
+            loads = (job.load_on(session.member.name) for job in unseen)
             unseen_s = sum(load.remaining_s for load in loads if load)
             return starting.Ahead(len(session.loads_before(rank)), session.usage, unseen_s)
 
-        return starting.must_wait([ahead(name) for name in self._pool.sample()])
+        sessions = map(self._pool.sessions.get, set(self._asked) or self._pool.sample())
+        return starting.must_wait([ahead(each) for each in sessions if each and each.live])
 
     async def _release_leftovers(self) -> None:
         """A worker reports them until it has been told, so a release that is lost is sent again."""
