@@ -20,7 +20,7 @@ async def rig(desk, monkeypatch):  # noqa: F811
     """Two coordinators, whose rounds the test runs on a clock that it sets. The first owns a job."""
 
     def owned_job(claim, *_):
-        return Mock(claim=claim, run=asyncio.Event().wait)
+        return Mock(claim=claim, dealt_at=0, run=asyncio.Event().wait)
 
     monkeypatch.setattr(runner, "OwnedJob", owned_job)
     monkeypatch.setattr(runner, "CLAIM_EVERY_S", 0)
