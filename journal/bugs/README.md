@@ -19,6 +19,8 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
+| N3111 | [an overloaded pool repeats work that is merely queued](N3111-queued-work-is-repeated.md) | a testing model |
+| N3110 | [small jobs wait behind all earlier ones in an overloaded pool](N3110-small-jobs-queue-under-overload.md) | a testing model |
 | N3170 | [the API reference lacks the options that functions share](N3170-the-reference-lacks-shared-options.md) | a testing model |
 | N3122 | [The planner's statistics keep deleted jobs' keys and files' names](N3122-the-planner-keeps-deleted-names.md) | a model that worked on N3121 |
 | N3121 | [All calls wait while erasure rewrites the ledger's tables](N3121-erasure-stops-all-calls.md) | a reviewing model |
