@@ -61,7 +61,7 @@ The source was to end no larger than the 101,170 lines of 359f8457. The round's 
 | what | lines out | lines in | why nobody needs it |
 | --- | --- | --- | --- |
 | the keywords of the code, of reuse and of the screen, in each signature and docstring | 283 | 142 | `client/keywords.py` declares each once, and `with_options` spells them out. The functions take the same keywords |
-| six or seven arguments that a dozen functions passed on one by one | 282 | 146 | They are one `AskedJob`, which also chooses the autosomes for all kinds of job |
+| six or seven arguments that a dozen functions passed on one by one | 280 | 148 | They are one `AskedJob`, which also chooses the autosomes for all kinds of job |
 | four copies of "gather, and cancel the rest", two sets of background tasks, and the coordinator's own retrying loop | 72 | 57 | `loops.py` has each once |
 | ten commands' own choice between JSON and text | 54 | 45 | `print_id` and `print_list` make it |
 
