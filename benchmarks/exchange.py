@@ -130,7 +130,9 @@ def run(asked: argparse.Namespace, machines: list, directory: Path) -> None:
             each.stdin.flush()
     if any([each.wait() for each in workers]):  # noqa: C419 (all are waited for)
         raise SystemExit("a worker failed")
-    wall, loop, cpu = (statistics.median(map(float, each)) for each in zip(*map(bytes.split, lines), strict=True))
+    wall, loop, cpu = (
+        statistics.median(map(float, each)) for each in zip(*map(bytes.split, lines), strict=True)
+    )
     print(f"{1000 / wall:.0f} MB/s; CPU-seconds a gigabyte: {loop:.2f} on the event loop, {cpu:.2f} in all")
 
 

@@ -8,16 +8,17 @@ See journal/cheap-bytes-between-workers.md.
 
 import asyncio
 import contextlib
-import io
 import os
 from collections import defaultdict
 from collections.abc import Callable, Mapping
 from http import HTTPStatus
-from typing import Any, cast
+from typing import Any, NamedTuple, cast
 
+import numpy as np
 import pyqwest
+from numpy.typing import NDArray
 
-from kinmul.net import http
+from kinmul.net import http, movers
 from kinmul.net.policy import Attempt, Unreachable
 from kinmul.net.tls import PoolContext
 
@@ -27,7 +28,8 @@ os.environ.setdefault("TOKIO_WORKER_THREADS", "2")
 # Every certificate of the pool has this name. pyqwest always tests the name, so a peer is called by this one
 # at its own address. That is enough, since the pool's authority signs for no stranger.
 _ANY_NODE = "localhost"
-_MOST_RESERVED = 64 << 20  # for a reply, on the word of its header
+_MOST_LOOSE = 2 << 20  # of a body's bytes, that may lie in pyqwest's buffers and so take memory twice
+_SLACK = 1.1  # on a silence, so that its timer need not be set anew for each part of a body
 FAILURES = OSError, ValueError, pyqwest.ReadError, pyqwest.WriteError, pyqwest.RemoteProtocolError
 # Options for a transport that does nothing by itself.
 PLAIN_HTTP: Mapping[str, Any] = {
@@ -37,6 +39,41 @@ PLAIN_HTTP: Mapping[str, Any] = {
     "follow_redirects": False,
     **dict.fromkeys(("enable_gzip", "enable_brotli", "enable_zstd", "enable_otel"), False),
 }
+
+
+class Body:
+    """A reply's bytes. They arrive in parts, which a mover joins without the interpreter's lock."""
+
+    def __init__(self, size: int = 0) -> None:
+        self._whole = np.empty(size, np.uint8)  # which takes no memory before it is filled
+        self._loose: list[NDArray[np.uint8]] = []
+        self._joined = self._arrived = 0
+
+    async def add(self, part: http.Bytes) -> None:
+        if self._arrived - self._joined >= _MOST_LOOSE:
+            await movers.run(self.join)
+        self._loose.append(np.frombuffer(part, np.uint8))
+        self._arrived += len(part)
+        if self._arrived > len(self._whole):
+            raise ValueError("the reply does not state its length")
+
+    def join(self) -> memoryview:
+        """Returns all that has arrived."""
+        if self._loose:
+            np.concatenate(self._loose, out=self._whole[self._joined : self._arrived])
+        self._loose, self._joined = [], self._arrived
+        return self._whole.data[: self._joined].toreadonly()
+
+    async def whole(self) -> http.Bytes:
+        return bytes(self.join()) if self._arrived <= http.SMALL else await movers.run(self.join)
+
+
+class Answer(NamedTuple):
+    """A `http.Reply` whose body is not joined yet."""
+
+    status: int
+    body: Body
+    headers: Mapping[str, str] = {}
 
 
 class BulkClient:
@@ -64,6 +101,19 @@ class BulkClient:
         silence_s: float | None = None,
         has_room: Callable[[int], bool] = lambda _: True,
     ) -> http.Reply:
+        """As `exchange`, with the body in one piece."""
+        answer = await self.exchange(attempt, method, target, body, silence_s, has_room)
+        return http.Reply(answer.status, await answer.body.whole(), answer.headers)
+
+    async def exchange(
+        self,
+        attempt: Attempt,
+        method: str,
+        target: str,
+        body: http.Bytes | None = None,
+        silence_s: float | None = None,
+        has_room: Callable[[int], bool] = lambda _: True,
+    ) -> Answer:
         """One exchange with the attempt's endpoint, which is IP:PORT. `target` must be quoted already.
 
         Raises `Unreachable` if no answer comes, or if nothing arrives for `silence_s`. If `has_room` denies
@@ -77,23 +127,20 @@ class BulkClient:
             async with (
                 self._places_at[attempt.endpoint],
                 self._places,
-                asyncio.timeout(silence_s) as silence,
+                asyncio.timeout(silence_s and _SLACK * silence_s) as silence,
                 await self._transport(host).execute(request) as response,
             ):
                 size = int(response.headers.get("Content-Length", "0"))
                 if response.status == HTTPStatus.OK and not has_room(size):
-                    return http.Reply(HTTPStatus.INSUFFICIENT_STORAGE)
-                whole = io.BytesIO(bytes(min(size, _MOST_RESERVED)))  # it hands its value over without a copy
+                    return Answer(HTTPStatus.INSUFFICIENT_STORAGE, Body())
+                found, clock = Body(size), asyncio.get_running_loop().time
                 async for part in response.content:
-                    whole.write(part)
+                    await found.add(part)
                     attempt.progress()
-                    if silence_s is not None and not silence.expired():
-                        silence.reschedule(asyncio.get_running_loop().time() + silence_s)
-                whole.truncate()
-                return http.Reply(
-                    response.status, whole.getvalue(), cast(Mapping[str, str], response.headers)
-                )
-        except FAILURES as error:
+                    if silence_s and not silence.expired() and (silence.when() or 0) < clock() + silence_s:
+                        silence.reschedule(clock() + _SLACK * silence_s)
+                return Answer(response.status, found, cast(Mapping[str, str], response.headers))
+        except (*FAILURES, MemoryError) as error:
             cause = str(error).rpartition("): ")[2]  # without the URL, whose host would mislead
             raise Unreachable(cause or type(error).__name__) from error
 

@@ -19,6 +19,7 @@ from yarl import URL
 from kinmul.net.listener import Listener
 from kinmul.net.policy import Attempt, Unreachable
 from kinmul.net.tls import PoolContext
+from kinmul.net.tls_transport import TlsTransport
 
 Bytes = bytes | bytearray | memoryview
 
@@ -26,6 +27,7 @@ Bytes = bytes | bytearray | memoryview
 MAX_ASKING, MAX_ASKING_ONE_PEER = 512, 16
 MAX_SERVING = 512  # a reply holds no copy of its body, so this many hold at most 512 slices in buffers
 SLICE = 1 << 20
+SMALL = 1 << 16  # a body that is cheaper to copy than to write by itself, or to hand to a thread
 TURN_SLICE = 1 << 18  # the kernel gets only so much ahead, or a turn would end long before its bytes left
 STALLED_S = 30.0  # a reader that takes no byte for this long loses its connection
 IDLE_S = 120.0  # a server keeps connections twice as long, so that it is `HttpClient` that closes its own
@@ -77,7 +79,7 @@ class HttpServer:
         """The paths that begin with one of `plain` are also served without TLS."""
         self._key, self._plain, self._serving = key, plain, 0
         self._tls = None if plain else tls
-        self._listener = Listener(optional_tls=tls)
+        self._listener = Listener(optional_tls=tls, sends_in_threads=True)
         app = web.Application(middlewares=[self._authenticate])
         app.add_routes(web.route(*route, partial(self._serve, handler)) for route, handler in routes.items())
         app.add_routes(web.get(*each) for each in sockets.items())
@@ -145,7 +147,7 @@ async def receive(request: web.Request, stalled_s: float = STALLED_S) -> bytes:
 
 async def send(request: web.Request, reply: Reply) -> web.StreamResponse:
     body = memoryview(reply.body)
-    if len(body) <= SLICE // 16:  # one write for headers and body saves more than this copy costs
+    if len(body) <= SMALL:
         return web.Response(status=reply.status, body=bytes(body), headers=reply.headers)
     response = web.StreamResponse(status=reply.status, headers=reply.headers)
     response.content_length = len(body)
@@ -155,10 +157,13 @@ async def send(request: web.Request, reply: Reply) -> web.StreamResponse:
         if reply.turn and (connection := request.get_extra_info("socket")):
             connection.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, TURN_SLICE)
         async with reply.turn or contextlib.nullcontext() as turn, _while_reader_takes_bytes(request):
+            moved = turn.moved if turn else lambda: None
+            if isinstance(request.transport, TlsTransport):
+                await request.transport.send(body, moved)
+                return response
             for at in range(0, len(body), step):
                 await response.write(body[at : at + step])
-                if turn:
-                    turn.moved()
+                moved()
     except OSError:  # such as a timeout
         if request.transport:
             request.transport.abort()

@@ -17,6 +17,7 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 from kinmul.errors import Unavailable
+from kinmul.net.tls_transport import TlsTransport, hang_up, ready, shake_hands
 
 BACKLOG = 2048
 _TLS_HANDSHAKE = b"\x16"  # its first byte, with which no HTTP request begins
@@ -35,9 +36,12 @@ _POLL_S, _LONGEST_TURN_S = (
 class Listener:
     """When there are too many anonymous connections, the oldest gives way to the newest."""
 
-    def __init__(self, optional_tls: ssl.SSLContext | None = None) -> None:
-        """On a port without TLS, `optional_tls` serves the callers that begin with a handshake."""
-        self.optional_tls = optional_tls
+    def __init__(self, optional_tls: ssl.SSLContext | None = None, *, sends_in_threads: bool = False) -> None:
+        """On a port without TLS, `optional_tls` serves the callers that begin with a handshake.
+
+        If it `sends_in_threads`, a connection with TLS gets a `TlsTransport` in place of the event loop's.
+        """
+        self.optional_tls, self._sends_in_threads = optional_tls, sends_in_threads
         self._anonymous: dict[tuple[Any, ...], tuple[socket.socket, float]] = {}  # by peer, oldest first
         self._idle: defaultdict[str, dict[tuple[Any, ...], socket.socket]] = defaultdict(dict)  # by user too
         self._busy: Counter[str] = Counter()
@@ -94,11 +98,11 @@ class Listener:
             for ended in [each for each, held in idle.items() if held.fileno() < 0]:
                 del idle[ended]
         while len(idle) + self._busy[user] >= most:
-            _hang_up(idle.pop(next(iter(idle))))
+            hang_up(idle.pop(next(iter(idle))))
         if self._busy.total() + sum(map(len, self._idle.values())) >= together and (
             fullest := max(self._idle.values(), key=len)
         ):
-            _hang_up(fullest.pop(next(iter(fullest))))
+            hang_up(fullest.pop(next(iter(fullest))))
         self._busy[user] += 1
         try:
             yield
@@ -126,23 +130,35 @@ class Listener:
             try:
                 connection, peer = server.accept()
             except BlockingIOError:
-                await _readable(server)
+                await ready(server)
             except OSError:  # no descriptor or no memory is left, or the caller has gone
                 await asyncio.sleep(0.05)
             else:
                 self.vouch_for(peer)  # an earlier connection from this address, which has ended
                 self._anonymous[peer[:2]] = connection, self._now()
-                self._keep(asyncio.create_task(self._hand_over(connection, protocol, tls)))
+                self._keep(asyncio.create_task(self._hand_over(connection, peer[:2], protocol, tls)))
 
     async def _hand_over(
-        self, connection: socket.socket, protocol: Callable[[], asyncio.Protocol], tls: ssl.SSLContext | None
+        self,
+        connection: socket.socket,
+        peer: tuple[Any, ...],
+        protocol: Callable[[], asyncio.Protocol],
+        tls: ssl.SSLContext | None,
     ) -> None:
         try:
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             if self.optional_tls and not tls:
-                await _readable(connection)
+                await ready(connection)
                 first = connection.recv(1, socket.MSG_PEEK | socket.MSG_DONTWAIT)
                 tls = self.optional_tls if first == _TLS_HANDSHAKE else None
+            if tls and self._sends_in_threads:
+                connection.setblocking(False)
+                connection = tls.wrap_socket(connection, server_side=True, do_handshake_on_connect=False)
+                if peer in self._anonymous:
+                    self._anonymous[peer] = connection, self._anonymous[peer][1]
+                await shake_hands(connection)
+                TlsTransport(connection, protocol())
+                return
         except OSError:
             connection.close()
             return
@@ -160,7 +176,7 @@ class Listener:
                 self._behind_s += max(0, self._now() - now - _LONGEST_TURN_S)
                 continue
             del self._anonymous[peer]
-            _hang_up(connection)
+            hang_up(connection)
 
     def _now(self) -> float:
         """A burst of TLS handshakes can itself take longer than the grace."""
@@ -173,17 +189,3 @@ class Listener:
 
 def _bound(most: int) -> int:
     return min(most, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // SHARE)
-
-
-def _hang_up(connection: socket.socket) -> None:
-    with contextlib.suppress(OSError):
-        connection.shutdown(socket.SHUT_RDWR)  # its transport then closes it
-
-
-async def _readable(connection: socket.socket) -> None:
-    loop, ready = asyncio.get_running_loop(), asyncio.Event()
-    loop.add_reader(connection.fileno(), ready.set)
-    try:
-        await ready.wait()
-    finally:
-        loop.remove_reader(connection.fileno())

@@ -31,8 +31,9 @@ import msgspec
 from aiohttp import web
 
 from kinmul.config import Config
+from kinmul.data import chunks
 from kinmul.errors import KinmulError, Unavailable
-from kinmul.net import http
+from kinmul.net import http, movers
 from kinmul.net.bulk import BulkClient
 from kinmul.net.policy import Attempt, Declined, Policy, Unreachable
 from kinmul.protocol import tasks
@@ -135,13 +136,20 @@ class Peers:
         silence_s: float,
         wait: bool,
         rank: float | None = None,
-    ) -> http.Bytes | None:
-        """None while the peer is still fetching it. It says so at once, or with `wait` after `COMING_S`."""
+    ) -> chunks.Chunk | None:
+        """Returns the chunk once it has matched its digest.
+
+        None while the peer is still fetching it. It says so at once, or with `wait` after `COMING_S`.
+        """
         target = f"/chunks/{cohort}/{digest}{_query(rank, wait=wait)}"
-        reply = await self._for_chunks.request(attempt, "GET", target, None, silence_s)
-        if reply.status not in (HTTPStatus.OK, HTTPStatus.ACCEPTED):
-            raise Declined(f"HTTP {reply.status}")
-        return reply.body if reply.status == HTTPStatus.OK else None
+        status, body, _ = await self._for_chunks.exchange(attempt, "GET", target, None, silence_s)
+        if status == HTTPStatus.ACCEPTED:
+            return None
+        if status != HTTPStatus.OK:
+            raise Declined(f"HTTP {status}")
+        if chunk := await movers.run(lambda: chunks.expand(body.join(), digest)):
+            return chunk
+        raise Declined("sent a chunk that fails its hash")
 
     async def keeps(self, peer: Address, digest: str) -> Address | None:
         """That peer, if it has this chunk already."""

@@ -7,7 +7,7 @@ from collections.abc import Callable
 
 from kinmul.data import chunks
 from kinmul.errors import Corrupt
-from kinmul.net.policy import Attempt, Declined, Unreachable
+from kinmul.net.policy import Attempt, Unreachable
 from kinmul.pool.spreading import Route
 from kinmul.protocol.tasks import Address
 from kinmul.store import keys
@@ -50,14 +50,12 @@ class Fetcher:
     ) -> chunks.Chunk:
         slack_s, again = 2 * self._peers.chunks.hedge_delay_s, False  # for when the whole pool is slow
         while (
-            data := await self._peers.chunk(attempt, cohort, digest, SILENCE_S + slack_s, again, rank)
+            chunk := await self._peers.chunk(attempt, cohort, digest, SILENCE_S + slack_s, again, rank)
         ) is None:
             again = True
             if time.monotonic() < attempt.began + COMING_FOR_S + slack_s:
                 attempt.expect_silence(COMING_S)
-        if chunk := await asyncio.to_thread(chunks.expand, data, digest):
-            return chunk
-        raise Declined("sent a chunk that fails its hash")
+        return chunk
 
     async def _kept(self, cohort: str, digest: str, asked: Route) -> chunks.Chunk | None:
         """From a worker that has it already. None is waited for, since it may be waiting for this one."""
@@ -67,10 +65,8 @@ class Fetcher:
             if keeper := await self._keeper(some, digest):
                 with contextlib.suppress(Unreachable):
                     silence_s = COMING_S + 2 * self._peers.chunks.hedge_delay_s
-                    data = await self._peers.chunk(
-                        Attempt(endpoint(keeper)), cohort, digest, silence_s, False
-                    )
-                    if data and (chunk := await asyncio.to_thread(chunks.expand, data, digest)):
+                    attempt = Attempt(endpoint(keeper))
+                    if chunk := await self._peers.chunk(attempt, cohort, digest, silence_s, False):
                         return chunk
         return None
 

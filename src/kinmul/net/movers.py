@@ -1,0 +1,51 @@
+"""The threads that encrypt, copy and hash large bodies for a process's event loop.
+
+They never wait for a disk, so a slow one holds up no transfer. An errand takes the loop a third of the time
+that an executor's would. See journal/chunks-off-the-event-loop.md.
+"""
+
+import asyncio
+import contextlib
+import queue
+import threading
+from collections.abc import Callable
+from typing import Any, TypeVar
+
+T = TypeVar("T")
+
+MOST = 6  # threads, which start when they are first needed
+
+_errands: queue.SimpleQueue[tuple[Callable[[], Any], asyncio.Future[Any]]] = queue.SimpleQueue()
+_unfinished: set[asyncio.Future[Any]] = set()
+_threads: list[threading.Thread] = []
+
+
+def run(errand: Callable[[], T]) -> asyncio.Future[T]:
+    """Has a mover call `errand`. Cancelling the future does not stop that."""
+    _unfinished.add(outcome := asyncio.get_running_loop().create_future())
+    if len(_threads) < min(MOST, len(_unfinished)):
+        (thread := threading.Thread(target=_serve, name="kinmul-mover", daemon=True)).start()
+        _threads.append(thread)
+    _errands.put((errand, outcome))
+    return outcome
+
+
+def are_all_busy() -> bool:
+    return len(_unfinished) >= MOST
+
+
+def _serve() -> None:
+    while True:
+        _do(*_errands.get())
+
+
+def _do(errand: Callable[[], T], outcome: asyncio.Future[T]) -> None:
+    settle: Callable[[Any], None]
+    found: object
+    try:
+        settle, found = outcome.set_result, errand()
+    except Exception as error:
+        settle, found = outcome.set_exception, error
+    _unfinished.remove(outcome)
+    with contextlib.suppress(RuntimeError):  # the loop has ended
+        outcome.get_loop().call_soon_threadsafe(lambda: outcome.cancelled() or settle(found))
