@@ -9,6 +9,7 @@ import sys
 
 import pytest
 
+from kinmul.data import chunks
 from kinmul.net.policy import Attempt
 from kinmul.protocol.tasks import Address
 from kinmul.worker import peers
@@ -212,7 +213,8 @@ async def test_a_home_sends_an_urgent_chunk_at_once_and_another_in_its_turn_or_a
         return body
 
     async def ask(rank):
-        return await others.chunk(Attempt(peers.endpoint(home)), "cohort", CHUNK, 600, False, rank)
+        attempt = Attempt(peers.endpoint(home))
+        return (await others.chunk(attempt, "cohort", chunks.digest(body), 600, False, rank)).packed
 
     monkeypatch.setattr(peers, "LONGEST_TURN_WAIT_S", NEVER)
     body, others = os.urandom(1 << 20), peers.Peers(pool.client())

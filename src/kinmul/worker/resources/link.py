@@ -18,13 +18,13 @@ import itertools
 import math
 import os
 import socket
+import struct
 import time
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import NamedTuple
 
-import numpy as np
-from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest
 
 from kinmul import disks
@@ -38,18 +38,27 @@ LONGEST_WAIT_S = 3.0  # for a chunk that a neighbour is fetching, but may be una
 CONTESTED_S = 10.0  # after a more urgent job has used the link, for which a job is held to its places
 LISTED, MOST_ROWS = 12, 1024  # transfers in a row, and rows that are read
 
-_ROW = np.dtype(
-    [
-        ("written_at", "f8"),
-        ("moving", "f8", LISTED),  # the ranks of its transfers that have a place, and then infinity
-        ("chunks", "u8", LISTED),  # the keys of those that it is fetching, and then zeros
-        ("awaited", "u8"),  # the key of a chunk that it leaves to another transfer
-        ("next_rank", "f8"),  # of its first transfer that lacks only a place, or infinity
-        ("served_at", "f8"),  # when it last got a place. Workers with equal ranks take turns
-        ("best_rank", "f8"),  # the lowest that it has served lately. This counts even if the row has lapsed
-        ("best_at", "f8"),
-    ]
-)
+_ROW = struct.Struct(f"=d{LISTED}d{LISTED}QQdddd")  # a `_Row`, and then the two below
+_SUMMARY = struct.Struct(f"=d{_ROW.size - 24}xdd")  # `written_at`, the lowest rank served lately, and when
+
+
+class _Row(NamedTuple):
+    """What one worker has told the others. Numpy would take several times as long over so few rows."""
+
+    written_at: float
+    moving: Sequence[float]  # the ranks of its transfers that have a place, and then infinity
+    chunks: Sequence[int]  # the keys of those that it is fetching, and then zeros
+    awaited: int  # the key of a chunk that it leaves to another transfer
+    next_rank: float  # of its first transfer that lacks only a place, or infinity
+    served_at: float  # when it last got a place. Workers with equal ranks take turns
+
+    @classmethod
+    def read(cls, rows: memoryview, number: int) -> "_Row":
+        written_at, *lists, awaited, rank, served_at, _, _ = _ROW.unpack_from(rows, number * _ROW.size)
+        return cls(written_at, lists[:LISTED], lists[LISTED:], awaited, rank, served_at)
+
+
+_Others = dict[int, _Row]  # the other workers' rows that have not lapsed, by their numbers
 
 
 @dataclass(eq=False)
@@ -78,7 +87,7 @@ class Link:
             self._descriptor = os.open(file, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600)
         except OSError:  # then this worker has a queue of its own
             self._descriptor = disks.memory_file()
-        self._rows = np.empty(MOST_ROWS, _ROW)
+        self._rows = memoryview(bytearray(MOST_ROWS * _ROW.size))
         self._queue: list[_Entry] = []
         self._arrivals = itertools.count()
         self._following: dict[int, list[_Entry]] = {}  # by the key of a chunk that is on its way for another
@@ -137,21 +146,23 @@ class Link:
         size, now, loop = 0, time.monotonic(), asyncio.get_running_loop()
         self._look_soon(BEAT_S)  # first, so that an error below leaves no transfer waiting for ever
         with contextlib.suppress(OSError):
-            size = os.preadv(self._descriptor, [self._rows.data], 0)
-        rows = self._rows[: size // _ROW.itemsize]
-        recent = rows["best_rank"][(rows["best_at"] > 0) & (abs(now - rows["best_at"]) < CONTESTED_S)]
-        rows["written_at"][self._row : self._row + 1] = 0
-        is_live = (rows["written_at"] > 0) & (abs(now - rows["written_at"]) < STALE_S)
-        live: list[int] = np.flatnonzero(is_live).tolist()
-        others, places = rows[is_live], max(PLACES, len(rows))
-        self._write(now, next_rank := self._admit(others, places, recent.min(initial=math.inf), now))
-        lines = list(zip(others["next_rank"].tolist(), others["served_at"].tolist(), live, strict=True))
+            size = os.preadv(self._descriptor, [self._rows], 0)
+        others, best_rank = _Others(), math.inf
+        rows = self._rows[: size - size % _ROW.size]
+        for number, (written_at, rank, served_at) in enumerate(_SUMMARY.iter_unpack(rows)):
+            if served_at > 0 and abs(now - served_at) < CONTESTED_S:  # even if the row has lapsed
+                best_rank = min(best_rank, rank)
+            if written_at > 0 and abs(now - written_at) < STALE_S and number != self._row:
+                others[number] = _Row.read(rows, number)
+        places = max(PLACES, size // _ROW.size)
+        self._write(now, next_rank := self._admit(others, places, best_rank, now))
+        lines = [(each.next_rank, each.served_at, number) for number, each in others.items()]
         rank, _, first = min([*lines, (next_rank, self._served_at, self._row)])
         if first != self._row and rank < math.inf and self._taken(rank, others, now) < places:
             self._wake(first)
-        for row, key in zip(live, others["awaited"].tolist(), strict=True):
-            if key and key in self._ended:
-                self._wake(row)
+        for number, row in others.items():
+            if row.awaited and row.awaited in self._ended:
+                self._wake(number)
         self._ended.clear()
         if self._queue or self._following or self._running:
             loop.add_reader(self._bell, self._woken)
@@ -160,9 +171,9 @@ class Link:
             self._timer.cancel()
             loop.remove_reader(self._bell)
 
-    def _admit(self, others: NDArray[np.void], places: int, best_rank: float, now: float) -> float:
+    def _admit(self, others: _Others, places: int, best_rank: float, now: float) -> float:
         """Decides on this worker's transfers in their order. Returns the `next_rank` of its row."""
-        coming = {*others["chunks"].ravel().tolist(), *self._chunks(now)}
+        coming = set(self._chunks(now)).union(*(each.chunks for each in others.values()))
         for key in self._following.keys() - coming:
             for entry in self._following.pop(key):
                 heapq.heappush(self._queue, entry)
@@ -173,7 +184,7 @@ class Link:
             elif not transfer.decided.is_set() and transfer.is_needed():
                 if self._is_full(rank):
                     break
-                lines = others[["next_rank", "served_at"]].tolist()
+                lines = ((each.next_rank, each.served_at) for each in others.values())
                 promised = sum(each < (rank, self._served_at) for each in lines)
                 if outranks(best_rank, rank) and self._taken(rank, others, now) + promised >= places:
                     return rank
@@ -188,10 +199,10 @@ class Link:
         own = sum(not outranks(rank, each.rank) for each in self._running)
         return own >= self._own_places or len(self._running) >= 2 * self._own_places
 
-    def _taken(self, rank: float, others: NDArray[np.void], now: float) -> int:
+    def _taken(self, rank: float, others: _Others, now: float) -> int:
         """Counts the places that a transfer has to wait for. Those of less urgent jobs are not among them."""
-        moving = [*others["moving"].ravel().tolist(), *self._moving(now)]
-        return sum(not outranks(rank, each) for each in moving)
+        moving = itertools.chain(self._moving(now), *(each.moving for each in others.values()))
+        return sum(not outranks(rank, each) for each in moving if each < math.inf)
 
     def _begin(self, transfer: Transfer) -> None:
         transfer.began = transfer.moved_at = self._served_at = time.monotonic()
@@ -209,9 +220,9 @@ class Link:
     def _write(self, now: float, next_rank: float) -> None:
         moving, chunks = self._moving(now) + [math.inf] * LISTED, self._chunks(now) + [0] * LISTED
         awaited = next(iter(self._following), 0)
-        fields = now, moving[:LISTED], chunks[:LISTED], awaited, next_rank, self._served_at, *self._best
+        fields = now, *moving[:LISTED], *chunks[:LISTED], awaited, next_rank, self._served_at, *self._best
         with contextlib.suppress(OSError):
-            os.pwrite(self._descriptor, np.array(fields, _ROW).tobytes(), self._row * _ROW.itemsize)
+            os.pwrite(self._descriptor, _ROW.pack(*fields), self._row * _ROW.size)
 
     def _wake(self, row: int) -> None:
         with contextlib.suppress(OSError):  # it is dead, or has not yet heard the last
