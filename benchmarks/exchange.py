@@ -73,7 +73,7 @@ def lay_out(directory: Path, pool: list[Address], count: int) -> CohortFacts:
 
 
 async def compute(threads: Threads) -> None:
-    """As a product, it has long calls without the interpreter's lock, and a millisecond of Python for each."""
+    """As a product, it has long calls without the interpreter's lock, and a little Python for each."""
     block = bytes(8 << 20)
 
     def product() -> None:
@@ -94,7 +94,9 @@ async def work(directory: Path, number: int) -> None:
     disk, inbound = DiskCache(directory / me.name, 100 * GIB), Link(directory / f"{me.name}.in", TRANSFERS)
     inputs = Inputs(me.name, disk, GIB, others, SilentStore(), inbound, cores=setup.cores)
     inputs.homes = Homes(setup.pool)
-    routes = peers.routes(inputs.answer, None, None, inputs.has, Link(directory / f"{me.name}.out"))
+    routes = peers.routes(
+        inputs.answer, None, None, inputs.has, Link(directory / f"{me.name}.out"), inputs.answer_along
+    )
     await http.HttpServer(key, tls.pool_context(setup.config, server=True), routes).start(me.host, me.port)
     print(flush=True)
     await asyncio.to_thread(input)
@@ -147,7 +149,8 @@ def main() -> None:
     parser.add_argument("--worker", nargs=2, help=argparse.SUPPRESS)
     asked = parser.parse_args()
     if asked.worker:
-        return uvloop.run(work(Path(asked.worker[0]), int(asked.worker[1])))
+        uvloop.run(work(Path(asked.worker[0]), int(asked.worker[1])))
+        return
     if INSIDE not in os.environ:
         again = [sys.executable, "-m", "benchmarks.exchange", *sys.argv[1:]]
         os.execvpe("unshare", ["unshare", "--net", *again], os.environ | {INSIDE: "1", "no_proxy": "*"})

@@ -9,8 +9,8 @@ See journal/cheap-bytes-between-workers.md.
 import asyncio
 import contextlib
 import os
-from collections import defaultdict
-from collections.abc import Callable, Mapping
+from collections import defaultdict, deque
+from collections.abc import Callable, Mapping, Sequence
 from http import HTTPStatus
 from typing import Any, NamedTuple, cast
 
@@ -28,7 +28,7 @@ os.environ.setdefault("TOKIO_WORKER_THREADS", "2")
 # Every certificate of the pool has this name. pyqwest always tests the name, so a peer is called by this one
 # at its own address. That is enough, since the pool's authority signs for no stranger.
 _ANY_NODE = "localhost"
-_MOST_LOOSE = 2 << 20  # of a body's bytes, that may lie in pyqwest's buffers and so take memory twice
+_MOST_LOOSE = 4 << 20  # of a body's bytes, that may lie in pyqwest's buffers and so take memory twice
 _SLACK = 1.1  # on a silence, so that its timer need not be set anew for each part of a body
 FAILURES = OSError, ValueError, pyqwest.ReadError, pyqwest.WriteError, pyqwest.RemoteProtocolError
 # Options for a transport that does nothing by itself.
@@ -42,30 +42,48 @@ PLAIN_HTTP: Mapping[str, Any] = {
 
 
 class Body:
-    """A reply's bytes. They arrive in parts, which a mover joins without the interpreter's lock."""
+    """A reply's bytes. They arrive in small parts, which a mover joins without the interpreter's lock."""
 
-    def __init__(self, size: int = 0) -> None:
-        self._whole = np.empty(size, np.uint8)  # which takes no memory before it is filled
-        self._loose: list[NDArray[np.uint8]] = []
-        self._joined = self._arrived = 0
+    def __init__(self, sizes: Sequence[int] = (0,)) -> None:
+        """The body is cut into items of these sizes, each with memory of its own."""
+        self._items = [np.empty(size, np.uint8) for size in sizes]  # which takes none before it is filled
+        self._unfilled = deque(item for item in self._items if len(item))
+        self._copies: list[tuple[NDArray[np.uint8], NDArray[np.uint8]]] = []  # where to, and from where
+        self._loose_bytes = 0
 
-    async def add(self, part: http.Bytes) -> None:
-        if self._arrived - self._joined >= _MOST_LOOSE:
+    async def add(self, part: http.Bytes) -> bool:
+        """Returns whether this part has completed an item, and another is to follow."""
+        if self._loose_bytes >= _MOST_LOOSE:
             await movers.run(self.join)
-        self._loose.append(np.frombuffer(part, np.uint8))
-        self._arrived += len(part)
-        if self._arrived > len(self._whole):
-            raise ValueError("the reply does not state its length")
+        rest, lacking = np.frombuffer(part, np.uint8), len(self._unfilled)
+        self._loose_bytes += len(rest)
+        while len(rest):
+            if not self._unfilled:
+                raise ValueError("the reply does not state its length")
+            place = self._unfilled.popleft()
+            size = min(len(place), len(rest))
+            self._copies.append((place[:size], rest[:size]))
+            rest = rest[size:]
+            if size < len(place):
+                self._unfilled.appendleft(place[size:])
+        return 0 < len(self._unfilled) < lacking
 
-    def join(self) -> memoryview:
-        """Returns all that has arrived."""
-        if self._loose:
-            np.concatenate(self._loose, out=self._whole[self._joined : self._arrived])
-        self._loose, self._joined = [], self._arrived
-        return self._whole.data[: self._joined].toreadonly()
+    @property
+    def is_complete(self) -> bool:
+        return not self._unfilled
+
+    def join(self) -> list[memoryview]:
+        """Returns the items."""
+        while self._copies:
+            np.copyto(*self._copies.pop())
+        self._loose_bytes = 0
+        return [item.data.toreadonly() for item in self._items]
 
     async def whole(self) -> http.Bytes:
-        return bytes(self.join()) if self._arrived <= http.SMALL else await movers.run(self.join)
+        """Returns the only item."""
+        if len(self._items[0]) <= http.SMALL:
+            return bytes(self.join()[0])
+        return (await movers.run(self.join))[0]
 
 
 class Answer(NamedTuple):
@@ -113,11 +131,15 @@ class BulkClient:
         body: http.Bytes | None = None,
         silence_s: float | None = None,
         has_room: Callable[[int], bool] = lambda _: True,
+        cut: Callable[[int, Mapping[str, str]], Sequence[int]] = lambda size, _: [size],
     ) -> Answer:
         """One exchange with the attempt's endpoint, which is IP:PORT. `target` must be quoted already.
 
         Raises `Unreachable` if no answer comes, or if nothing arrives for `silence_s`. If `has_room` denies
         the size of a 200's body, that is left unread, and the status is 507.
+
+        `cut` gives the sizes of the body's items, from its size and the headers. The attempt is late only if
+        one item is.
         """
         host, _, port = attempt.endpoint.rpartition(":")
         url = f"{'https' if self._credentials else 'http'}://{_ANY_NODE}:{port}{target}"
@@ -133,13 +155,15 @@ class BulkClient:
                 size = int(response.headers.get("Content-Length", "0"))
                 if response.status == HTTPStatus.OK and not has_room(size):
                     return Answer(HTTPStatus.INSUFFICIENT_STORAGE, Body())
-                found, clock = Body(size), asyncio.get_running_loop().time
+                stated, clock = cast(Mapping[str, str], response.headers), asyncio.get_running_loop().time
+                found = Body(cut(size, stated))
                 async for part in response.content:
-                    await found.add(part)
-                    attempt.progress()
+                    attempt.progress(postpone_backup=await found.add(part))
                     if silence_s and not silence.expired() and (silence.when() or 0) < clock() + silence_s:
                         silence.reschedule(clock() + _SLACK * silence_s)
-                return Answer(response.status, found, cast(Mapping[str, str], response.headers))
+                if not found.is_complete:
+                    raise ValueError("the reply is shorter than it states")
+                return Answer(response.status, found, stated)
         except (*FAILURES, MemoryError) as error:
             cause = str(error).rpartition("): ")[2]  # without the URL, whose host would mislead
             raise Unreachable(cause or type(error).__name__) from error

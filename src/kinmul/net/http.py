@@ -45,6 +45,7 @@ class Reply(NamedTuple):
     body: Bytes = b""
     headers: Mapping[str, str] = {}
     turn: contextlib.AbstractAsyncContextManager[Progress] | None = None  # in which a large body is sent
+    rest: Bytes = b""  # of the body, which need not be copied to the end of its beginning
 
 
 Handler = Callable[[web.Request], Awaitable[Reply]]
@@ -146,11 +147,11 @@ async def receive(request: web.Request, stalled_s: float = STALLED_S) -> bytes:
 
 
 async def send(request: web.Request, reply: Reply) -> web.StreamResponse:
-    body = memoryview(reply.body)
-    if len(body) <= SMALL:
-        return web.Response(status=reply.status, body=bytes(body), headers=reply.headers)
+    parts = [memoryview(each) for each in (reply.body, reply.rest) if each]
+    if (size := sum(map(len, parts))) <= SMALL:
+        return web.Response(status=reply.status, body=b"".join(parts), headers=reply.headers)
     response = web.StreamResponse(status=reply.status, headers=reply.headers)
-    response.content_length = len(body)
+    response.content_length = size
     try:
         await response.prepare(request)
         step = TURN_SLICE if reply.turn else SLICE
@@ -159,10 +160,10 @@ async def send(request: web.Request, reply: Reply) -> web.StreamResponse:
         async with reply.turn or contextlib.nullcontext() as turn, _while_reader_takes_bytes(request):
             moved = turn.moved if turn else lambda: None
             if isinstance(request.transport, TlsTransport):
-                await request.transport.send(body, moved)
+                await request.transport.send(parts, moved)
                 return response
-            for at in range(0, len(body), step):
-                await response.write(body[at : at + step])
+            for piece in (part[at : at + step] for part in parts for at in range(0, len(part), step)):
+                await response.write(piece)
                 moved()
     except OSError:  # such as a timeout
         if request.transport:

@@ -9,6 +9,7 @@ import contextlib
 import queue
 import threading
 from collections.abc import Callable
+from functools import partial
 from typing import Any, TypeVar
 
 T = TypeVar("T")
@@ -40,12 +41,10 @@ def _serve() -> None:
 
 
 def _do(errand: Callable[[], T], outcome: asyncio.Future[T]) -> None:
-    settle: Callable[[Any], None]
-    found: object
     try:
-        settle, found = outcome.set_result, errand()
+        settle = partial(outcome.set_result, errand())
     except Exception as error:
-        settle, found = outcome.set_exception, error
+        settle = partial(outcome.set_exception, error)
     _unfinished.remove(outcome)
     with contextlib.suppress(RuntimeError):  # the loop has ended
-        outcome.get_loop().call_soon_threadsafe(lambda: outcome.cancelled() or settle(found))
+        outcome.get_loop().call_soon_threadsafe(lambda: None if outcome.cancelled() else settle())

@@ -11,7 +11,7 @@ import select
 import socket
 import ssl
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 
 from kinmul.net import movers
@@ -49,7 +49,7 @@ async def shake_hands(connection: ssl.SSLSocket) -> None:
 
 
 class TlsTransport(asyncio.Transport):
-    """OpenSSL allows one thread at a time on a connection, so the loop leaves it alone while a mover has it."""
+    """OpenSSL allows one thread at a time on a connection, so the loop leaves it to a mover that has it."""
 
     def __init__(self, connection: ssl.SSLSocket, protocol: asyncio.Protocol) -> None:
         """The socket has shaken hands, and does not block."""
@@ -58,7 +58,7 @@ class TlsTransport(asyncio.Transport):
         self._connection, self._descriptor, self._protocol = connection, connection.fileno(), protocol
         self._loop = asyncio.get_running_loop()
         self._unsent: deque[memoryview] = deque()
-        self._moved: Callable[[], object] | None = None  # while the last of those is the body of a `send`
+        self._moved: Callable[[], object] | None = None  # while those end with the body of a `send`
         self._flushed = asyncio.Event()  # set while nothing is unsent
         self._flushed.set()
         self._is_closing = self._has_ended = self._is_with_mover = False
@@ -83,10 +83,10 @@ class TlsTransport(asyncio.Transport):
             if self._flushed.is_set():
                 self._flush()
 
-    async def send(self, body: memoryview, moved: Callable[[], object]) -> None:
+    async def send(self, body: Sequence[memoryview], moved: Callable[[], object]) -> None:
         """Returns when the system has taken all of `body`, and calls `moved` whenever it has taken some."""
         if not self._is_closing:
-            self._unsent.append(body)
+            self._unsent.extend(body)
             self._moved = moved
             if self._flushed.is_set():
                 self._flush()
@@ -99,7 +99,7 @@ class TlsTransport(asyncio.Transport):
         if self._flushed.is_set():
             self.abort()
 
-    def abort(self, error: BaseException | None = None) -> None:
+    def abort(self, error: Exception | None = None) -> None:
         if self._has_ended:
             return
         self._is_closing = self._has_ended = True
@@ -108,9 +108,13 @@ class TlsTransport(asyncio.Transport):
         if self._is_with_mover:  # the descriptor must not be used anew before that one has let go
             hang_up(self._connection)
         else:
-            self._connection.close()
+            self._release()
         self._flushed.set()
         self._loop.call_soon(self._protocol.connection_lost, error)
+
+    def _release(self) -> None:
+        self._connection.close()
+        self._unsent.clear()
 
     def _read(self) -> None:
         if self._is_with_mover or self._is_closing or not self._is_reading:
@@ -124,7 +128,8 @@ class TlsTransport(asyncio.Transport):
         except _BLOCKED:
             pass
         except OSError as error:
-            return self.abort(error)
+            self.abort(error)
+            return
         if data := b"".join(records):
             self._protocol.data_received(data)
         if records and not records[-1]:
@@ -142,14 +147,15 @@ class TlsTransport(asyncio.Transport):
         try:
             self._write_unsent()
         except OSError as error:
-            return self.abort(error)
+            self.abort(error)
+            return
         self._go_on()
 
     def _sent(self, sending: asyncio.Future[None]) -> None:
         self._is_with_mover = False
-        if (error := sending.exception()) or self._has_ended:
-            self.abort(error)
-            self._connection.close()
+        if sending.exception() or self._has_ended:
+            self.abort(ConnectionResetError("the reader has gone"))
+            self._release()
             return
         if self._is_reading:
             self.resume_reading()
@@ -178,9 +184,9 @@ class TlsTransport(asyncio.Transport):
                 return
 
     def _write_unsent(self) -> None:
-        """Writes what the system takes. OpenSSL remembers how far it came in a part that it did not finish."""
+        """Writes what the system takes. OpenSSL remembers how far it came in an unfinished part."""
         # OpenSSL writes each record by itself, and each would leave in a packet of its own.
-        if is_corked := len(self._unsent[-1]) > _RECORD:
+        if is_corked := sum(map(len, self._unsent)) > _RECORD:
             self._connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
         with contextlib.suppress(*_BLOCKED):
             while self._unsent:

@@ -88,6 +88,12 @@ class Routes:
     def is_home(self, digest: str) -> bool:
         return any(each.name == self._me for each in self._homes.of(digest, self._count))
 
+    def homes_of(self, digests: Sequence[str]) -> list[tuple[str, Route]]:
+        """Returns each of these chunks with its homes, except those whose home this worker is."""
+        pool = self._homes.pool
+        homes = (tuple(pool[at] for at in each) for each in self._homes.ranks(digests, self._count).tolist())
+        return [each for each in zip(digests, homes, strict=True) if all(h.name != self._me for h in each[1])]
+
     def to(self, digest: str) -> Route:
         """The homes in an order of this worker's own, and then the next in rank, in case all are away."""
         above, homes = self._homes.above(self._me, digest), self._homes.of(digest, self._count)

@@ -1,8 +1,9 @@
 """The HTTP routes between workers, from both sides.
 
-GET /chunks/COHORT/DIGEST[?wait][&rank=RANK]
+GET /chunks/COHORT/DIGEST[?wait][&rank=RANK][&along=DIGEST,...]
     200 with an input chunk as it is stored; 202 while this worker is still fetching it, so ask again, with
-    `wait`; 404 if it cannot.
+    `wait`; 404 if it cannot. It may add any of the chunks in `along`. A header then has the size of each of
+    those, which is zero if it was left out.
 POST /chunks/COHORT/DIGEST
     202: this worker is a home of that chunk, and now fetches it.
 GET /kept/DIGEST
@@ -24,7 +25,7 @@ The coordinators' calls come to the same port (`net/calls.py`).
 import asyncio
 import contextlib
 import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
 from http import HTTPStatus
 
 import msgspec
@@ -55,7 +56,11 @@ LONGEST_PIECE_S = 90.0  # of those timeouts, so that its sender is named before 
 # Of one sample, and of all that a worker fetches for a probe. A link that only trickles does not carry one.
 SAMPLE_BYTES, ALL_SAMPLES_BYTES = 1 << 20, 16 << 20
 MAX_PIECES = 4096  # asked for at once; the tasks that a worker has in hand bound them
+MOST_ALONG, MOST_ALONG_BYTES = 7, 8 << 20  # further chunks in a reply
+_ALONG = "Kinmul-Along"
 _PIECES = "Kinmul-Pieces"  # a `_Label` for each piece in the body. A sound worker sends one
+
+Along = dict[str, chunks.Chunk | None]  # further chunks to ask for by their digests, and those that have come
 
 
 class _Label(tasks.Message, frozen=True):
@@ -136,20 +141,25 @@ class Peers:
         silence_s: float,
         wait: bool,
         rank: float | None = None,
+        along: Along | None = None,
     ) -> chunks.Chunk | None:
-        """Returns the chunk once it has matched its digest.
+        """Returns the chunk once it has matched its digest, and fills in those of `along` that do.
 
         None while the peer is still fetching it. It says so at once, or with `wait` after `COMING_S`.
         """
-        target = f"/chunks/{cohort}/{digest}{_query(rank, wait=wait)}"
-        status, body, _ = await self._for_chunks.exchange(attempt, "GET", target, None, silence_s)
+        further = along or {}
+        target = f"/chunks/{cohort}/{digest}{_query(rank, wait=wait, along=further)}"
+        status, body, _ = await self._for_chunks.exchange(attempt, "GET", target, None, silence_s, cut=_cut)
         if status == HTTPStatus.ACCEPTED:
             return None
         if status != HTTPStatus.OK:
             raise Declined(f"HTTP {status}")
-        if chunk := await movers.run(lambda: chunks.expand(body.join(), digest)):
-            return chunk
-        raise Declined("sent a chunk that fails its hash")
+        digests = digest, *further
+        chunk, *others = await movers.run(lambda: list(map(chunks.expand, body.join(), digests)))
+        further.update(zip(further, others, strict=False))
+        if not chunk:
+            raise Declined("sent a chunk that fails its hash")
+        return chunk
 
     async def keeps(self, peer: Address, digest: str) -> Address | None:
         """That peer, if it has this chunk already."""
@@ -265,8 +275,12 @@ def routes(
     store: Store,
     has: Callable[[str], bool] = lambda _: False,
     link: Link | None = None,
+    along: Callable[[list[str]], Awaitable[tuple[list[int], http.Bytes]]] | None = None,
 ) -> dict[tuple[str, str], http.Handler]:
-    """`chunk` takes the cohort, the digest and how long it may wait, and gives None if that is too short."""
+    """`chunk` takes the cohort, the digest and how long it may wait, and gives None if that is too short.
+
+    `along` takes the digests of further chunks, and gives their sizes and their bytes end to end.
+    """
 
     def in_turn(request: web.Request, reply: http.Reply) -> http.Reply:
         rank = request.query.get("rank")
@@ -279,10 +293,13 @@ def routes(
             data = await chunk(path["cohort"], path["digest"], wait_s)
         except KinmulError:
             return http.Reply(HTTPStatus.NOT_FOUND)
-        return (
-            http.Reply(HTTPStatus.ACCEPTED)
-            if data is None
-            else in_turn(request, http.Reply(HTTPStatus.OK, data))
+        if data is None:
+            return http.Reply(HTTPStatus.ACCEPTED)
+        if not (along and "along" in request.query):
+            return in_turn(request, http.Reply(HTTPStatus.OK, data))
+        sizes, rest = await along(request.query["along"].split(",")[:MOST_ALONG])
+        return in_turn(
+            request, http.Reply(HTTPStatus.OK, data, {_ALONG: " ".join(map(str, sizes))}, rest=rest)
         )
 
     async def post_chunk(request: web.Request) -> http.Reply:
@@ -322,9 +339,17 @@ def routes(
     }
 
 
-def _query(rank: float | None, *, wait: bool = False) -> str:
+def _query(rank: float | None, *, wait: bool = False, along: Collection[str] = ()) -> str:
     parts = ["wait"] * wait + ([] if rank is None else [f"rank={rank:f}"])
+    if along:
+        parts.append("along=" + ",".join(along))
     return "?" * bool(parts) + "&".join(parts)
+
+
+def _cut(size: int, headers: Mapping[str, str]) -> list[int]:
+    """Returns the sizes of a reply's chunks. Raises `ValueError` if the header is damaged."""
+    further = [int(each) for each in headers.get(_ALONG, "").split()]
+    return [size - sum(further), *further]
 
 
 def _pack(pieces: list[Piece]) -> http.Reply:

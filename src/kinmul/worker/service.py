@@ -153,7 +153,7 @@ class Worker:
             self._confirmations,
             self._steps,
             WorkerWitness(self._config, site.directory),
-            Link(_machine_folder(self._config, site) / "link-out"),
+            Link(_machine_folder(self._config, site) / "queue-out"),
         )
         port = await self._server.start(site.host, site.port)
         loops = (
@@ -402,6 +402,7 @@ def _server(
         equipment.store,
         inputs.has,
         outbound,
+        inputs.answer_along,
     )
     routes |= serving.routes(equipment.tiles) | uploads.routes() | steps.routes() | witness.routes()
     trust = tls.pool_context(config, server=True)
@@ -419,7 +420,7 @@ def _equip(config: Config, site: Site) -> Equipment:
     others = peers.Peers(client, plain_pieces=bool(peers.plain_paths(config)))
     neighbours = partial(_caches_beside, directory, other_nodes=config.worker.share_cache)
     disk = DiskCache(directory / "cache", config.worker.cache_bytes, neighbours)
-    inbound = Link(_machine_folder(config, site) / "link-in", TRANSFERS)
+    inbound = Link(_machine_folder(config, site) / "queue-in", TRANSFERS)
     return Equipment(
         name=site.name,
         budget=budget,

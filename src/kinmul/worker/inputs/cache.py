@@ -194,6 +194,21 @@ class DiskCache:
             self._discard(name)
             return None
 
+    def size_of(self, name: str) -> int:
+        """Zero unless the file is here already."""
+        return self._files.get(name) or 0
+
+    def read_into(self, name: str, place: memoryview) -> None:
+        """As `read_unchecked`. If that fails, `place` gets zeros."""
+        try:
+            with open(f"{self.directory}/{name}", "rb", buffering=0) as file:
+                if file.readinto(place) == len(place):
+                    return
+        except OSError:
+            pass
+        place[:] = bytes(len(place))
+        self._discard(name)
+
     def write(self, digest: str, data: Bytes, used_at: float | None = None) -> None:
         """A full disk only means that the chunk will be fetched again.
 

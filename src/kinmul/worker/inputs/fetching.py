@@ -12,7 +12,7 @@ from kinmul.pool.spreading import Route
 from kinmul.protocol.tasks import Address
 from kinmul.store import keys
 from kinmul.store.client import Store
-from kinmul.worker.peers import COMING_S, Peers, endpoint
+from kinmul.worker.peers import COMING_S, Along, Peers, endpoint
 from kinmul.worker.resources.link import Transfer
 
 COMING_FOR_S = 5.0  # a peer that has said for this long that the chunk is coming counts as late
@@ -30,9 +30,17 @@ class Fetcher:
         self._store = store
 
     async def fetch(
-        self, cohort: str, digest: str, route: Route, transfer: Transfer | None = None
+        self,
+        cohort: str,
+        digest: str,
+        route: Route,
+        transfer: Transfer | None = None,
+        along: Along | None = None,
     ) -> chunks.Chunk:
-        """Asks the next on the route, and last the store, whenever the one before fails or is late."""
+        """Asks the next on the route, and last the store, whenever the one before fails or is late.
+
+        Only the first is asked for the chunks in `along` too.
+        """
         spared_until = time.monotonic() + SPARED_S
 
         async def send(attempt: Attempt) -> chunks.Chunk:
@@ -41,16 +49,17 @@ class Fetcher:
             if route[attempt.slot].name in self._peers.down and attempt.began < spared_until:
                 raise Unreachable("it is down")
             attempt.on_progress = transfer.moved if transfer else None
-            return await self._from_peer(attempt, cohort, digest, transfer.rank if transfer else None)
+            rank = transfer.rank if transfer else None
+            return await self._from_peer(attempt, cohort, digest, rank, None if attempt.slot else along)
 
         return await self._peers.chunks.call([*map(endpoint, route), "the store"], send, timeout_s=TIMEOUT_S)
 
     async def _from_peer(
-        self, attempt: Attempt, cohort: str, digest: str, rank: float | None
+        self, attempt: Attempt, cohort: str, digest: str, rank: float | None, along: Along | None
     ) -> chunks.Chunk:
         slack_s, again = 2 * self._peers.chunks.hedge_delay_s, False  # for when the whole pool is slow
         while (
-            chunk := await self._peers.chunk(attempt, cohort, digest, SILENCE_S + slack_s, again, rank)
+            chunk := await self._peers.chunk(attempt, cohort, digest, SILENCE_S + slack_s, again, rank, along)
         ) is None:
             again = True
             if time.monotonic() < attempt.began + COMING_FOR_S + slack_s:

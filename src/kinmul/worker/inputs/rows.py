@@ -28,9 +28,10 @@ from kinmul.worker.drills import Drill
 from kinmul.worker.inputs import spans as marker_spans
 from kinmul.worker.inputs.cache import DiskCache, Recent, stored_name
 from kinmul.worker.inputs.chunk_memory import ChunkMemory, Remembered, Verified
+from kinmul.worker.inputs.companions import Companions
 from kinmul.worker.inputs.fetching import Fetcher
 from kinmul.worker.inputs.views import Recipe
-from kinmul.worker.peers import Peers
+from kinmul.worker.peers import MOST_ALONG, MOST_ALONG_BYTES, Along, Peers
 from kinmul.worker.resources.link import Link, Transfer
 from kinmul.worker.resources.turns import Effort, Threads
 
@@ -104,6 +105,11 @@ class Inputs:
         self._bands: Recent[tuple[object, ...], marker_spans.Band] = Recent(memory_bytes // 16)
         self._peers = peers
         self._fetcher = Fetcher(peers, store, lambda digest: self.homes.near(name, digest))
+        self._companions = Companions()
+        self._along_bytes = min(MOST_ALONG_BYTES, memory_bytes // (16 * TRANSFERS))  # in one request or reply
+        self._leaving: WeakValueDictionary[int, Packed] = (
+            WeakValueDictionary()
+        )  # such bytes, until they are sent
         self._drill = Drill()
         self._threads = Threads(max(3, cores), niceness=0)  # a read is mostly hashing
         self._arriving: dict[str, asyncio.Task[Chunk]] = {}
@@ -145,23 +151,49 @@ class Inputs:
                 parent, list({i for each in absent for i in recipe.parts_of(each)}), effort
             )
         random.shuffle(absent)  # or everybody would be at the same few homes at once
+        for_disk = source.by_bands and self._disk_is_roomy
+        size = chunks.chunk_rows(source.cohort.markers) * chunks.row_bytes(source.cohort.markers)
+        kind, most = (for_disk, size), min(MOST_ALONG, self._along_bytes // size)
 
         async def bring(index: int) -> None:
             cohort, digest = source.cohort.stored_under(index), source.digests[index]
             async with self._link.turn(effort.rank, digest, partial(self._lacks, digest)) as transfer:
                 if transfer.began:
-                    if source.by_bands and self._disk_is_roomy:
+                    if for_disk:
                         self._for_disk.add(digest)
-                    await self._for_use(cohort, digest, source.routes, transfer)
+                    route, serve = source.routes.to(digest), source.routes.is_home(digest)
+                    wanted = (
+                        filter(self._lacks, self._companions.at(route[0], effort.rank, kind)) if route else ()
+                    )
+                    along: Along = dict.fromkeys(self._link.take_along(transfer, wanted, most))
+                    self._fetch(cohort, digest, route, use=True, serve=serve, transfer=transfer, along=along)
+                    await self._fetched(cohort, digest, route, use=True, serve=serve)
+                    await self._keep_along(along, for_disk)
             if digest in self._arriving:  # for another task, so waiting for it takes no turn
                 await self._get(cohort, digest, source.routes)
 
+        homes = source.routes.homes_of([source.digests[index] for index in absent]) if absent and most else []
         tasks = [asyncio.create_task(bring(index)) for index in absent]
         try:
-            await asyncio.gather(*tasks)
+            with self._companions.wanting(effort.rank, kind, homes):
+                await asyncio.gather(*tasks)
         finally:
             for task in tasks:
                 task.cancel()
+
+    async def _keep_along(self, along: Along, for_disk: bool) -> None:
+        """Keeps the chunks that came with another. The rest still wait for their own turns."""
+        arrived = {digest: chunk.packed for digest, chunk in along.items() if chunk}
+
+        def write() -> None:
+            for digest, packed in arrived.items():
+                self._disk.write(digest, packed)
+
+        if for_disk and arrived:
+            await asyncio.to_thread(write)
+        for digest, packed in arrived.items():
+            if not (for_disk and self._disk.holds(digest)):
+                await self.keep(digest, packed)
 
     async def load(self, source: Input, indices: Sequence[int], effort: Effort) -> dict[int, Packed]:
         digests = [source.digests[index] for index in indices]
@@ -355,6 +387,28 @@ class Inputs:
         await asyncio.wait([arrival], timeout=wait_s)
         return arrival.result().stored if arrival.done() else None
 
+    async def answer_along(self, digests: list[str]) -> tuple[list[int], Bytes]:
+        """Returns the sizes of further chunks for another worker, and those chunks end to end.
+
+        A chunk is left out, with a size of zero, if it is not on this disk or would take too much memory.
+        """
+        sizes, room = list[int](), self._along_bytes if len(self._leaving) < TRANSFERS else 0
+        for name in (names := [stored_name(each) for each in digests]):
+            size = self._disk.size_of(name)
+            sizes.append(size if sum(sizes) + size <= room else 0)
+        if not any(sizes):
+            return sizes, b""
+        joined = np.empty(sum(sizes), np.uint8)
+        self._leaving[id(joined)] = joined
+
+        def read() -> None:
+            for name, size, end in zip(names, sizes, itertools.accumulate(sizes), strict=True):
+                if size:
+                    self._disk.read_into(name, joined.data[end - size : end])
+
+        await asyncio.to_thread(read)
+        return sizes, joined.data
+
     async def peek(self, cohort: str, digest: str, chunk_count: int) -> Bytes:
         """A new chunk's genotypes. They are kept only if this worker is one of its homes."""
         stored = await asyncio.to_thread(self._disk.read_unchecked, stored_name(digest))
@@ -431,12 +485,8 @@ class Inputs:
             return data
         return await asyncio.to_thread(self._read, digest)
 
-    async def _for_use(
-        self, cohort: str, digest: str, routes: Routes, transfer: Transfer | None = None
-    ) -> Bytes:
-        route, serve = routes.to(digest), routes.is_home(digest)
-        self._fetch(cohort, digest, route, use=True, serve=serve, transfer=transfer)
-        return await self._fetched(cohort, digest, route, use=True, serve=serve)
+    async def _for_use(self, cohort: str, digest: str, routes: Routes) -> Bytes:
+        return await self._fetched(cohort, digest, routes.to(digest), use=True, serve=routes.is_home(digest))
 
     async def _fetched(self, cohort: str, digest: str, route: Route, *, use: bool, serve: bool) -> Bytes:
         """It may be on its way for another cohort, whose loss says nothing about this one's copy."""
@@ -460,11 +510,12 @@ class Inputs:
         use: bool,
         serve: bool,
         transfer: Transfer | None = None,
+        along: Along | None = None,
     ) -> None:
         """Starts to fetch a chunk unless it is on its way, and keeps it in the forms that are wanted."""
 
         async def obtain() -> Chunk:
-            chunk = await self._fetcher.fetch(cohort, digest, route, transfer)
+            chunk = await self._fetcher.fetch(cohort, digest, route, transfer, along)
             if serve:
                 await asyncio.to_thread(self._disk.write, stored_name(digest), chunk.stored)
             is_written = serve and chunk.stored is chunk.packed  # one file serves both purposes

@@ -20,7 +20,7 @@ import os
 import socket
 import struct
 import time
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
@@ -33,12 +33,13 @@ from kinmul.worker.resources.turns import outranks
 PLACES = 4  # of a link, or one for each worker if they are more
 BEAT_S, STALE_S = 0.025, 0.1  # a worker renews its row so often, and the row counts for so long
 QUIET_S = 0.05  # a transfer that has moved no byte for so long is not on the link, and frees its place
-TRICKLE_S = 0.5  # and so does one that takes this long, since its other end is slow
+TRICKLE_S = 0.5  # and so does one that takes this long for a chunk, since its other end is slow
 LONGEST_WAIT_S = 3.0  # for a chunk that a neighbour is fetching, but may be unable to get
 CONTESTED_S = 10.0  # after a more urgent job has used the link, for which a job is held to its places
-LISTED, MOST_ROWS = 12, 1024  # transfers in a row, and rows that are read
+LISTED, LISTED_CHUNKS, MOST_ROWS = 12, 64, 1024  # transfers and chunks in a row, and rows that are read
+_KEY = 8  # bytes of a digest, by which a row names a chunk
 
-_ROW = struct.Struct(f"=d{LISTED}d{LISTED}QQdddd")  # a `_Row`, and then the two below
+_ROW = struct.Struct(f"=d{LISTED}d{LISTED_CHUNKS * _KEY}s{_KEY}sdddd")  # a `_Row`, and then the two below
 _SUMMARY = struct.Struct(f"=d{_ROW.size - 24}xdd")  # `written_at`, the lowest rank served lately, and when
 
 
@@ -47,15 +48,15 @@ class _Row(NamedTuple):
 
     written_at: float
     moving: Sequence[float]  # the ranks of its transfers that have a place, and then infinity
-    chunks: Sequence[int]  # the keys of those that it is fetching, and then zeros
-    awaited: int  # the key of a chunk that it leaves to another transfer
+    chunks: bytes  # the keys of those that it is fetching end to end, and then zeros
+    awaited: bytes  # the key of a chunk that it leaves to another transfer
     next_rank: float  # of its first transfer that lacks only a place, or infinity
     served_at: float  # when it last got a place. Workers with equal ranks take turns
 
     @classmethod
     def read(cls, rows: memoryview, number: int) -> "_Row":
-        written_at, *lists, awaited, rank, served_at, _, _ = _ROW.unpack_from(rows, number * _ROW.size)
-        return cls(written_at, lists[:LISTED], lists[LISTED:], awaited, rank, served_at)
+        written_at, *moving, chunks, awaited, rank, at, _, _ = _ROW.unpack_from(rows, number * _ROW.size)
+        return cls(written_at, moving, chunks, awaited, rank, at)
 
 
 _Others = dict[int, _Row]  # the other workers' rows that have not lapsed, by their numbers
@@ -64,11 +65,12 @@ _Others = dict[int, _Row]  # the other workers' rows that have not lapsed, by th
 @dataclass(eq=False)
 class Transfer:
     rank: float
-    key: int  # of its chunk, or zero
+    key: bytes  # of its chunk, if it has one
     is_needed: Callable[[], bool]
     decided: asyncio.Event = field(default_factory=asyncio.Event)
     began: float = 0  # it stays zero if the transfer is not needed any more
     moved_at: float = 0
+    companions: list[bytes] = field(default_factory=list)  # the keys of further chunks that it brings
 
     def moved(self) -> None:
         self.moved_at = time.monotonic()
@@ -90,11 +92,14 @@ class Link:
         self._rows = memoryview(bytearray(MOST_ROWS * _ROW.size))
         self._queue: list[_Entry] = []
         self._arrivals = itertools.count()
-        self._following: dict[int, list[_Entry]] = {}  # by the key of a chunk that is on its way for another
+        self._following: dict[
+            bytes, list[_Entry]
+        ] = {}  # by the key of a chunk that is on its way for another
         self._running: list[Transfer] = []
         self._served_at, self._best = 0.0, (math.inf, 0.0)
         self._timer: asyncio.Handle | None = None
-        self._ended: list[int] = []  # the keys of the transfers whose end nobody has been told of
+        self._ended: list[bytes] = []  # the keys of the transfers whose end nobody has been told of
+        self._coming = b""  # the keys of all chunks on their way to this machine, as of the last look
         # The kernel gives a socket's name to one process, until that ends. So the name also reserves a row.
         self._bell = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
         self._row = next(filter(self._reserve, itertools.count()))
@@ -111,7 +116,7 @@ class Link:
 
         For a chunk, it first waits for any transfer of the same `digest`, which should leave it in the cache.
         """
-        transfer = Transfer(rank, int(digest[:16] or "0", 16), is_needed)
+        transfer = Transfer(rank, _key(digest), is_needed)
         heapq.heappush(self._queue, (rank, next(self._arrivals), transfer))
         self._look_soon()
         try:
@@ -125,8 +130,23 @@ class Link:
             transfer.decided.set()
             if transfer.began:
                 self._running.remove(transfer)
-                self._ended.append(transfer.key)
+                self._ended += transfer.key, *transfer.companions
                 self._look_soon()
+
+    def take_along(self, transfer: Transfer, digests: Iterable[str], most: int) -> list[str]:
+        """Returns the first of these chunks that nobody is fetching, and counts them as part of `transfer`.
+
+        It takes fewer than `most` when the queue is short, so that all places stay in use.
+        """
+        taken: list[str] = []
+        free = (each for each in digests if _key(each) not in self._coming)
+        for digest in itertools.islice(free, min(most, int(len(self._queue) / self._own_places))):
+            taken.append(digest)
+            transfer.companions.append(_key(digest))
+            self._coming += _key(digest)
+        if taken:
+            self._look_soon()
+        return taken
 
     def close(self) -> None:
         asyncio.get_running_loop().remove_reader(self._bell)
@@ -161,7 +181,7 @@ class Link:
         if first != self._row and rank < math.inf and self._taken(rank, others, now) < places:
             self._wake(first)
         for number, row in others.items():
-            if row.awaited and row.awaited in self._ended:
+            if row.awaited in self._ended:
                 self._wake(number)
         self._ended.clear()
         if self._queue or self._following or self._running:
@@ -173,13 +193,13 @@ class Link:
 
     def _admit(self, others: _Others, places: int, best_rank: float, now: float) -> float:
         """Decides on this worker's transfers in their order. Returns the `next_rank` of its row."""
-        coming = set(self._chunks(now)).union(*(each.chunks for each in others.values()))
-        for key in self._following.keys() - coming:
+        self._coming = b"".join([self._chunks(now), *(each.chunks for each in others.values())])
+        for key in [key for key in self._following if key not in self._coming]:
             for entry in self._following.pop(key):
                 heapq.heappush(self._queue, entry)
         while self._queue:
             rank, _, transfer = entry = self._queue[0]
-            if transfer.key and transfer.key in coming:
+            if transfer.key and transfer.key in self._coming:
                 self._following.setdefault(transfer.key, []).append(entry)
             elif not transfer.decided.is_set() and transfer.is_needed():
                 if self._is_full(rank):
@@ -189,7 +209,7 @@ class Link:
                 if outranks(best_rank, rank) and self._taken(rank, others, now) + promised >= places:
                     return rank
                 self._begin(transfer)
-                coming.add(transfer.key)
+                self._coming += transfer.key
             else:
                 transfer.decided.set()
             heapq.heappop(self._queue)
@@ -212,15 +232,16 @@ class Link:
         self._running.append(transfer)
 
     def _moving(self, now: float) -> list[float]:
-        return [t.rank for t in self._running if now < min(t.moved_at + QUIET_S, t.began + TRICKLE_S)]
+        heard = (each for each in self._running if now < each.moved_at + QUIET_S)
+        return [each.rank for each in heard if now < each.began + TRICKLE_S * (1 + len(each.companions))]
 
-    def _chunks(self, now: float) -> list[int]:
-        return [each.key for each in self._running if now < each.began + LONGEST_WAIT_S]
+    def _chunks(self, now: float) -> bytes:
+        recent = (each for each in self._running if now < each.began + LONGEST_WAIT_S)
+        return b"".join(key for each in recent for key in (each.key, *each.companions))
 
     def _write(self, now: float, next_rank: float) -> None:
-        moving, chunks = self._moving(now) + [math.inf] * LISTED, self._chunks(now) + [0] * LISTED
-        awaited = next(iter(self._following), 0)
-        fields = now, *moving[:LISTED], *chunks[:LISTED], awaited, next_rank, self._served_at, *self._best
+        moving, awaited = self._moving(now) + [math.inf] * LISTED, next(iter(self._following), b"")
+        fields = now, *moving[:LISTED], self._chunks(now), awaited, next_rank, self._served_at, *self._best
         with contextlib.suppress(OSError):
             os.pwrite(self._descriptor, _ROW.pack(*fields), self._row * _ROW.size)
 
@@ -244,3 +265,7 @@ class Link:
 
     def _name_of(self, row: int) -> str:
         return f"\0kinmul-link-{xxh3_64_intdigest(bytes(self._file)):x}-{row}"
+
+
+def _key(digest: str) -> bytes:
+    return bytes.fromhex(digest[: 2 * _KEY])
