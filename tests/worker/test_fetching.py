@@ -91,7 +91,7 @@ async def fetch(stack, *holders, times=1, others=None):
         return await ask_peer(attempt, *request)
 
     others.chunk = note_and_ask
-    found = {(await fetcher.fetch("cohort", chunks.digest(CHUNK), route)).packed for _ in range(times)}
+    found = {bytes((await fetcher.fetch("cohort", chunks.digest(CHUNK), route)).packed) for _ in range(times)}
     assert not store.asked_early, "the store was asked before a peer on the route"
     return found
 

@@ -160,6 +160,17 @@ async def test_a_worker_has_a_bound_of_its_own_even_on_an_idle_link(machine, tmp
     assert [each.began.is_set() for each in transfers] == [True, False, True, False]
 
 
+async def test_a_transfer_that_waits_for_a_place_does_not_keep_looking_for_its_chunk(machine):
+    (*_, last), looks = await fill(machine[0]), []
+    waiting = Held(machine[1], OTHER, CHUNK, lambda: looks.append(1) or len(looks) == 1)
+    for _ in range(10):
+        machine[1]._look_soon()
+        await settle()
+    assert len(looks) == 1
+    last.end()
+    assert not (await waiting.begins()).transfer.began
+
+
 HOG = """
 import asyncio, pathlib, sys
 from kinmul.worker.resources import link

@@ -36,7 +36,10 @@ async def ready(connection: socket.socket, *, to_write: bool = False) -> None:
 def hang_up(connection: socket.socket) -> None:
     """Ends a connection, which its transport then closes."""
     with contextlib.suppress(OSError):
-        socket.socket.shutdown(connection, socket.SHUT_RDWR)  # that of a TLS socket would turn TLS off
+        if isinstance(connection, ssl.SSLSocket):  # whose own `shutdown` would turn TLS off
+            socket.socket.shutdown(connection, socket.SHUT_RDWR)
+        else:
+            connection.shutdown(socket.SHUT_RDWR)
 
 
 async def shake_hands(connection: ssl.SSLSocket) -> None:

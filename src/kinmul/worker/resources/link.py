@@ -70,6 +70,7 @@ class Transfer:
     decided: asyncio.Event = field(default_factory=asyncio.Event)
     began: float = 0  # it stays zero if the transfer is not needed any more
     moved_at: float = 0
+    is_due_a_test: bool = True  # of `is_needed`, which may look into every neighbour's cache
     companions: list[bytes] = field(default_factory=list)  # the keys of further chunks that it brings
 
     def moved(self) -> None:
@@ -201,19 +202,26 @@ class Link:
             rank, _, transfer = entry = self._queue[0]
             if transfer.key and transfer.key in self._coming:
                 self._following.setdefault(transfer.key, []).append(entry)
-            elif not transfer.decided.is_set() and transfer.is_needed():
-                if self._is_full(rank):
-                    break
-                lines = ((each.next_rank, each.served_at) for each in others.values())
-                promised = sum(each < (rank, self._served_at) for each in lines)
-                if outranks(best_rank, rank) and self._taken(rank, others, now) + promised >= places:
-                    return rank
-                self._begin(transfer)
-                self._coming += transfer.key
-            else:
-                transfer.decided.set()
+                transfer.is_due_a_test = True
+            elif not transfer.decided.is_set():
+                is_full = self._is_full(rank)
+                must_wait = is_full or (
+                    outranks(best_rank, rank) and self._lacks_place(rank, others, places, now)
+                )
+                if (transfer.is_due_a_test or not must_wait) and not transfer.is_needed():
+                    transfer.decided.set()
+                elif must_wait:
+                    transfer.is_due_a_test = False
+                    return math.inf if is_full else rank
+                else:
+                    self._begin(transfer)
+                    self._coming += transfer.key
             heapq.heappop(self._queue)
         return math.inf
+
+    def _lacks_place(self, rank: float, others: _Others, places: int, now: float) -> bool:
+        promised = sum((each.next_rank, each.served_at) < (rank, self._served_at) for each in others.values())
+        return self._taken(rank, others, now) + promised >= places
 
     def _is_full(self, rank: float) -> bool:
         own = sum(not outranks(rank, each.rank) for each in self._running)
