@@ -6,7 +6,7 @@ import itertools
 import random
 import threading
 from bisect import bisect_left
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
 from weakref import WeakValueDictionary
@@ -155,17 +155,20 @@ class Inputs:
         size = chunks.chunk_rows(source.cohort.markers) * chunks.row_bytes(source.cohort.markers)
         kind, most = (for_disk, size), min(MOST_ALONG, self._along_bytes // size)
 
+        def at_its_home(digest: str) -> Iterator[str]:
+            for home in source.routes.to(digest)[:1]:
+                yield from filter(self._lacks, self._companions.at(home, effort.rank, kind))
+
         async def bring(index: int) -> None:
             cohort, digest = source.cohort.stored_under(index), source.digests[index]
-            async with self._link.turn(effort.rank, digest, partial(self._lacks, digest)) as transfer:
+            is_needed = partial(self._lacks, digest)
+            turn = self._link.turn(effort.rank, digest, is_needed, None, at_its_home(digest), most)
+            async with turn as transfer:
                 if transfer.began:
                     if for_disk:
                         self._for_disk.add(digest)
                     route, serve = source.routes.to(digest), source.routes.is_home(digest)
-                    wanted = (
-                        filter(self._lacks, self._companions.at(route[0], effort.rank, kind)) if route else ()
-                    )
-                    along: Along = dict.fromkeys(self._link.take_along(transfer, wanted, most))
+                    along: Along = dict.fromkeys(transfer.companions)
                     self._fetch(cohort, digest, route, use=True, serve=serve, transfer=transfer, along=along)
                     await self._fetched(cohort, digest, route, use=True, serve=serve)
                     await self._keep_along(along, for_disk)

@@ -67,11 +67,13 @@ class Transfer:
     rank: float
     key: bytes  # of its chunk, if it has one
     is_needed: Callable[[], bool]
+    could_bring: Iterable[str]  # the digests of further chunks. They are read only as it begins
+    most_brought: int
     decided: asyncio.Event = field(default_factory=asyncio.Event)
     began: float = 0  # it stays zero if the transfer is not needed any more
     moved_at: float = 0
     is_due_a_test: bool = True  # of `is_needed`, which may look into every neighbour's cache
-    companions: list[bytes] = field(default_factory=list)  # the keys of further chunks that it brings
+    companions: dict[str, bytes] = field(default_factory=dict)  # those that it does bring, with their keys
 
     def moved(self) -> None:
         self.moved_at = time.monotonic()
@@ -112,12 +114,15 @@ class Link:
         digest: str = "",
         is_needed: Callable[[], bool] = lambda: True,
         most_s: float | None = None,
+        could_bring: Iterable[str] = (),
+        most_brought: int = 0,
     ) -> AsyncIterator[Transfer]:
         """Waits for a place, but no longer than `most_s`.
 
         For a chunk, it first waits for any transfer of the same `digest`, which should leave it in the cache.
+        The transfer's `companions` are the first of `could_bring` that nobody else is fetching.
         """
-        transfer = Transfer(rank, _key(digest), is_needed)
+        transfer = Transfer(rank, _key(digest), is_needed, could_bring, most_brought)
         heapq.heappush(self._queue, (rank, next(self._arrivals), transfer))
         self._look_soon()
         try:
@@ -131,23 +136,8 @@ class Link:
             transfer.decided.set()
             if transfer.began:
                 self._running.remove(transfer)
-                self._ended += transfer.key, *transfer.companions
+                self._ended += transfer.key, *transfer.companions.values()
                 self._look_soon()
-
-    def take_along(self, transfer: Transfer, digests: Iterable[str], most: int) -> list[str]:
-        """Returns the first of these chunks that nobody is fetching, and counts them as part of `transfer`.
-
-        It takes fewer than `most` when the queue is short, so that all places stay in use.
-        """
-        taken: list[str] = []
-        free = (each for each in digests if _key(each) not in self._coming)
-        for digest in itertools.islice(free, min(most, int(len(self._queue) / self._own_places))):
-            taken.append(digest)
-            transfer.companions.append(_key(digest))
-            self._coming += _key(digest)
-        if taken:
-            self._look_soon()
-        return taken
 
     def close(self) -> None:
         asyncio.get_running_loop().remove_reader(self._bell)
@@ -216,8 +206,17 @@ class Link:
                 else:
                     self._begin(transfer)
                     self._coming += transfer.key
+                    self._take_along(transfer)
             heapq.heappop(self._queue)
         return math.inf
+
+    def _take_along(self, transfer: Transfer) -> None:
+        """Chooses its companions. It gets fewer when the queue is short, so that all places stay in use."""
+        most = min(transfer.most_brought, int(len(self._queue) / self._own_places))
+        free = (each for each in transfer.could_bring if _key(each) not in self._coming)
+        for digest in itertools.islice(free, most):
+            transfer.companions[digest] = _key(digest)
+            self._coming += _key(digest)
 
     def _lacks_place(self, rank: float, others: _Others, places: int, now: float) -> bool:
         promised = sum((each.next_rank, each.served_at) < (rank, self._served_at) for each in others.values())
@@ -245,7 +244,7 @@ class Link:
 
     def _chunks(self, now: float) -> bytes:
         recent = (each for each in self._running if now < each.began + LONGEST_WAIT_S)
-        return b"".join(key for each in recent for key in (each.key, *each.companions))
+        return b"".join(key for each in recent for key in (each.key, *each.companions.values()))
 
     def _write(self, now: float, next_rank: float) -> None:
         moving, awaited = self._moving(now) + [math.inf] * LISTED, next(iter(self._following), b"")
