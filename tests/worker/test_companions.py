@@ -155,8 +155,8 @@ async def test_a_home_holds_further_chunks_for_only_a_few_readers_at_a_time(home
     home, listed = (await homes.start()).homes[0], homes.listed
     own = [each for each in homes.digests if listed.pool[0] in listed.of(each, 2)][:3]
     unsent = await asyncio.gather(*(home.answer_along(own) for _ in range(50)))
-    assert sum(all(sizes) for sizes, _ in unsent) == sum(bool(data) for _, data in unsent) == rows.TRANSFERS
+    assert sum(any(sizes) for sizes, _ in unsent) == sum(bool(data) for _, data in unsent) == rows.TRANSFERS
     del unsent
     async with asyncio.timeout(60):
-        while not all((await home.answer_along(own))[0]):
+        while not any((await home.answer_along(own))[0]):
             await asyncio.sleep(0.01)

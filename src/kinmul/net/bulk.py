@@ -8,7 +8,9 @@ See journal/cheap-bytes-between-workers.md.
 
 import asyncio
 import contextlib
+import itertools
 import os
+from bisect import bisect_right
 from collections import defaultdict, deque
 from collections.abc import Callable, Mapping, Sequence
 from http import HTTPStatus
@@ -46,44 +48,44 @@ class Body:
 
     def __init__(self, sizes: Sequence[int] = (0,)) -> None:
         """The body is cut into items of these sizes, each with memory of its own."""
-        self._items = [np.empty(size, np.uint8) for size in sizes]  # which takes none before it is filled
-        self._unfilled = deque(item for item in self._items if len(item))
-        self._copies: list[tuple[NDArray[np.uint8], NDArray[np.uint8]]] = []  # where to, and from where
-        self._loose_bytes = 0
-
-    async def add(self, part: http.Bytes) -> bool:
-        """Returns whether this part has completed an item, and another is to follow."""
-        if self._loose_bytes >= _MOST_LOOSE:
-            await movers.run(self.join)
-        rest, lacking = np.frombuffer(part, np.uint8), len(self._unfilled)
-        self._loose_bytes += len(rest)
-        while len(rest):
-            if not self._unfilled:
-                raise ValueError("the reply does not state its length")
-            place = self._unfilled.popleft()
-            size = min(len(place), len(rest))
-            self._copies.append((place[:size], rest[:size]))
-            rest = rest[size:]
-            if size < len(place):
-                self._unfilled.appendleft(place[size:])
-        return 0 < len(self._unfilled) < lacking
+        if min(sizes) < 0:
+            raise ValueError("the reply's parts are longer than it is")
+        self._sizes, self._ends = sizes, list(itertools.accumulate(sizes))
+        self._items: list[NDArray[np.uint8]] = []
+        self._loose: deque[http.Bytes] = deque()
+        self._arrived = self._joined = 0
 
     @property
     def is_complete(self) -> bool:
-        return not self._unfilled
+        return self._arrived == self._ends[-1]
+
+    async def add(self, part: http.Bytes) -> bool:
+        """Returns whether this part has completed an item, and another is to follow."""
+        if self._arrived - self._joined >= _MOST_LOOSE:
+            await movers.run(self.join)
+        end = self._ends[min(bisect_right(self._ends, self._arrived), len(self._ends) - 1)]
+        self._loose.append(part)
+        self._arrived += len(part)
+        if self._arrived > self._ends[-1]:
+            raise ValueError("the reply does not state its length")
+        return end <= self._arrived < self._ends[-1]
 
     def join(self) -> list[memoryview]:
         """Returns the items."""
-        while self._copies:
-            np.copyto(*self._copies.pop())
-        self._loose_bytes = 0
+        # A growing heap takes page faults. Only for zeros does numpy give up the interpreter's lock meanwhile.
+        self._items = self._items or [np.zeros(size, np.uint8) for size in self._sizes]
+        while self._loose:
+            at, part = bisect_right(self._ends, self._joined), np.frombuffer(self._loose.popleft(), np.uint8)
+            if len(part):
+                place = self._items[at][self._joined - self._ends[at] :][: len(part)]
+                place[:] = part[: len(place)]
+                self._joined += len(place)
+                self._loose.appendleft(part[len(place) :].data)
         return [item.data.toreadonly() for item in self._items]
 
     async def whole(self) -> http.Bytes:
         """Returns the only item."""
-        if len(self._items[0]) <= http.SMALL:
-            return bytes(self.join()[0])
-        return (await movers.run(self.join))[0]
+        return bytes(self.join()[0]) if self._arrived <= http.SMALL else (await movers.run(self.join))[0]
 
 
 class Answer(NamedTuple):

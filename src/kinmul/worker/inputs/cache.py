@@ -11,6 +11,9 @@ from functools import partial
 from pathlib import Path
 from typing import Generic, TypeVar
 
+import numpy as np
+from numpy.typing import NDArray
+
 from kinmul import disks
 from kinmul.data.chunks import Bytes, expand
 from kinmul.data.chunks import digest as digest_of
@@ -186,10 +189,14 @@ class DiskCache:
         self._discard(stored_name(digest))
         return None
 
-    def read_unchecked(self, name: str) -> bytes | None:
+    def read_unchecked(self, name: str) -> Bytes | None:
         """For a peer, which checks what it gets."""
+        if not self.has(name):
+            return None
         try:
-            return (self.directory / name).read_bytes() if self.has(name) else None
+            with open(f"{self.directory}/{name}", "rb", buffering=0) as file:
+                data = np.zeros(self.size_of(name), np.uint8).data  # allocated without the interpreter's lock
+                return data[: file.readinto(data)].toreadonly()
         except OSError:
             self._discard(name)
             return None
@@ -198,16 +205,17 @@ class DiskCache:
         """Zero unless the file is here already."""
         return self._files.get(name) or 0
 
-    def read_into(self, name: str, place: memoryview) -> None:
-        """As `read_unchecked`. If that fails, `place` gets zeros."""
-        try:
-            with open(f"{self.directory}/{name}", "rb", buffering=0) as file:
-                if file.readinto(place) == len(place):
-                    return
-        except OSError:
-            pass
-        place[:] = bytes(len(place))
-        self._discard(name)
+    def read_joined(self, sizes: dict[str, int]) -> NDArray[np.uint8]:
+        """Returns these files end to end, for a peer that checks them. An unreadable one is forgotten."""
+        rest = joined = np.zeros(sum(sizes.values()), np.uint8)
+        for name, size in sizes.items():
+            try:
+                with open(f"{self.directory}/{name}", "rb", buffering=0) as file:
+                    file.readinto(rest[:size].data)
+            except OSError:
+                self._discard(name)
+            rest = rest[size:]
+        return joined
 
     def write(self, digest: str, data: Bytes, used_at: float | None = None) -> None:
         """A full disk only means that the chunk will be fetched again.

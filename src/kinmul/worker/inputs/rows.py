@@ -5,6 +5,7 @@ import contextlib
 import itertools
 import random
 import threading
+import weakref
 from bisect import bisect_left
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
@@ -107,9 +108,7 @@ class Inputs:
         self._fetcher = Fetcher(peers, store, lambda digest: self.homes.near(name, digest))
         self._companions = Companions()
         self._along_bytes = min(MOST_ALONG_BYTES, memory_bytes // (16 * TRANSFERS))  # in one request or reply
-        self._leaving: WeakValueDictionary[int, Packed] = (
-            WeakValueDictionary()
-        )  # such bytes, until they are sent
+        self._leaving: set[object] = set()  # one for each such reply that is still in memory
         self._drill = Drill()
         self._threads = Threads(max(3, cores), niceness=0)  # a read is mostly hashing
         self._arriving: dict[str, asyncio.Task[Chunk]] = {}
@@ -395,22 +394,20 @@ class Inputs:
 
         A chunk is left out, with a size of zero, if it is not on this disk or would take too much memory.
         """
-        sizes, room = list[int](), self._along_bytes if len(self._leaving) < TRANSFERS else 0
-        for name in (names := [stored_name(each) for each in digests]):
+        sizes, room = dict[str, int](), self._along_bytes if len(self._leaving) < TRANSFERS else 0
+        for name in map(stored_name, digests):
             size = self._disk.size_of(name)
-            sizes.append(size if sum(sizes) + size <= room else 0)
-        if not any(sizes):
-            return sizes, b""
-        joined = np.empty(sum(sizes), np.uint8)
-        self._leaving[id(joined)] = joined
-
-        def read() -> None:
-            for name, size, end in zip(names, sizes, itertools.accumulate(sizes), strict=True):
-                if size:
-                    self._disk.read_into(name, joined.data[end - size : end])
-
-        await asyncio.to_thread(read)
-        return sizes, joined.data
+            sizes[name] = size if sum(sizes.values()) + size <= room else 0
+        if not (found := {name: size for name, size in sizes.items() if size}):
+            return [], b""
+        self._leaving.add(place := object())
+        try:
+            joined = await asyncio.to_thread(self._disk.read_joined, found)
+        except BaseException:
+            self._leaving.remove(place)
+            raise
+        weakref.finalize(joined, self._leaving.remove, place)
+        return list(sizes.values()), joined.data
 
     async def peek(self, cohort: str, digest: str, chunk_count: int) -> Bytes:
         """A new chunk's genotypes. They are kept only if this worker is one of its homes."""
