@@ -13,7 +13,7 @@ from kinmul.errors import KinmulError, Unavailable
 from kinmul.protocol.tasks import Audit, Multiply, Source
 from kinmul.worker import service
 from kinmul.worker.resources.turns import Effort
-from kinmul.worker.tasks import auditing, finishing, multiplying
+from kinmul.worker.tasks import auditing, finishing, marker_classes, multiplying
 from kinmul.worker.tasks import sampled as making
 from tests.check.jobs import JOBS, Rig
 
@@ -167,6 +167,20 @@ async def test_only_the_check_of_a_crowded_tile_takes_room_for_more_products(job
     turns, sound = [], rig.context.tile_turn
     rig.context.tile_turn = lambda effort, **kind: turns.append(kind) or sound(effort, **kind)
     assert await rig.check(0) == "done" and turns[-1] == {"only_checks": not is_crowded}
+
+
+async def test_the_rows_for_the_markers_classes_are_queued_before_a_tiles_own(tmp_path, monkeypatch):
+    rig, queued = await started("sampled", tmp_path), []
+    prefetch, read = rig.equipment.inputs.prefetch, marker_classes.read
+    monkeypatch.setattr(rig.equipment.inputs, "prefetch", lambda *wish: noted("rows", prefetch(*wish)))
+    monkeypatch.setattr(marker_classes, "read", lambda *wish: noted("classes", read(*wish)))
+
+    async def noted(name, fetching):
+        queued.append(name)
+        return await fetching
+
+    await rig.make_tiles()
+    assert queued[0] == "classes"
 
 
 async def test_a_band_whose_file_is_rotten_is_fetched_again_and_never_sketched(tmp_path, monkeypatch):

@@ -47,9 +47,9 @@ async def compute(
     needs = [sides[side].chunks_of(_spans_read(context, task, side)) for side in (0, 1)]
     with equipment.meter.during("inputs"):
         rows = (equipment.inputs.prefetch(sides[s], needs[s], effort) for s in (0, 1))
-        await asyncio.gather(*rows, marker_counts.fetch(context, effort))  # both before the turn
-    if plan.sampling:
-        await sampled.drawn(context, effort)
+        # Every tile needs the draw, so the few rows for that must not queue behind all tasks' bands.
+        draw = [sampled.drawn(context, effort)] if plan.sampling else []
+        await asyncio.gather(*draw, *rows, marker_counts.fetch(context, effort))  # all before the turn
     size = product_bytes(plan, on_grid=gathering.is_tile(plan, task.point))
     with equipment.unsynced.claim(effort.rank) as claim:
         async with (
