@@ -116,6 +116,20 @@ async def test_a_silent_caller_gives_way_to_the_next(port, monkeypatch, comes_to
         assert not await asyncio.to_thread(silent.recv, 1)
 
 
+async def test_a_closed_connection_does_not_wait_for_ever_for_a_frozen_reader(monkeypatch):
+    class Farewell(asyncio.Protocol):
+        def connection_made(self, transport):
+            transport.write(BODY)
+            transport.close()
+
+    monkeypatch.setattr(tls_transport, "CLOSING_S", 0.1)
+    server = listener.Listener(sends_in_threads=True)
+    port = server.start("127.0.0.1", 0, Farewell, pool.SERVING)
+    with await asyncio.to_thread(pool.CALLING.wrap_socket, socket.create_connection(("127.0.0.1", port))):
+        await until_none_is_open(port)
+    await server.close()
+
+
 def test_a_connection_that_is_hung_up_takes_no_plain_bytes():
     ours, theirs = socket.socketpair()
     with pool.SERVING.wrap_socket(ours, server_side=True, do_handshake_on_connect=False) as ours, theirs:

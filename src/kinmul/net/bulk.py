@@ -72,7 +72,7 @@ class Body:
 
     def join(self) -> list[memoryview]:
         """Returns the items."""
-        # A growing heap takes page faults. Only for zeros does numpy give up the interpreter's lock meanwhile.
+        # A growing heap takes page faults. Only for zeros does numpy release the interpreter meanwhile.
         self._items = self._items or [np.zeros(size, np.uint8) for size in self._sizes]
         while self._loose:
             at, part = bisect_right(self._ends, self._joined), np.frombuffer(self._loose.popleft(), np.uint8)

@@ -162,6 +162,9 @@ class Listener:
         except OSError:
             connection.close()
             return
+        except asyncio.CancelledError:
+            connection.close()
+            raise
         with contextlib.suppress(
             OSError
         ):  # the handshake failed, and the transport has closed the connection

@@ -1,7 +1,7 @@
 """The threads that encrypt, copy and hash large bodies for a process's event loop.
 
-They never wait for a disk, so a slow one holds up no transfer. An errand takes the loop a third of the time
-that an executor's would. See journal/chunks-off-the-event-loop.md.
+They never wait for a disk, so a slow one holds up no transfer. Unlike an executor, they can tell whether one
+of them is free. See journal/chunks-off-the-event-loop.md.
 """
 
 import asyncio
@@ -23,16 +23,20 @@ _threads: list[threading.Thread] = []
 
 def run(errand: Callable[[], T]) -> asyncio.Future[T]:
     """Has a mover call `errand`. Cancelling the future does not stop that."""
+    if len(_threads) < min(MOST, len(_unfinished) + 1):
+        try:
+            (thread := threading.Thread(target=_serve, name="kinmul-mover", daemon=True)).start()
+            _threads.append(thread)
+        except RuntimeError:  # the machine has no thread left
+            if not _threads:
+                raise
     _unfinished.add(outcome := asyncio.get_running_loop().create_future())
-    if len(_threads) < min(MOST, len(_unfinished)):
-        (thread := threading.Thread(target=_serve, name="kinmul-mover", daemon=True)).start()
-        _threads.append(thread)
     _errands.put((errand, outcome))
     return outcome
 
 
 def are_all_busy() -> bool:
-    return len(_unfinished) >= MOST
+    return len(_unfinished) >= MOST or len(_unfinished) > len(_threads)
 
 
 def _serve() -> None:

@@ -16,7 +16,7 @@ from functools import partial
 
 from kinmul.net import movers
 
-HANDSHAKE_S = 60.0
+HANDSHAKE_S, CLOSING_S = 60.0, 30.0
 PATIENCE_MS = 10  # for which a mover waits for its reader. Then the event loop waits in its place
 _RECORD = 1 << 14  # the most that one read returns
 _RECORDS_AT_ONCE = 16
@@ -101,6 +101,8 @@ class TlsTransport(asyncio.Transport):
         self._is_closing = True
         if self._flushed.is_set():
             self.abort()
+        else:
+            self._loop.call_later(CLOSING_S, self.abort)
 
     def abort(self, error: Exception | None = None) -> None:
         if self._has_ended:
@@ -144,8 +146,8 @@ class TlsTransport(asyncio.Transport):
             self._loop.remove_writer(self._descriptor)
         if self._moved:
             self._flushed.clear()
-            self._is_with_mover = True
             movers.run(partial(self._write_patiently, self._moved)).add_done_callback(self._sent)
+            self._is_with_mover = True
             return
         try:
             self._write_unsent()
