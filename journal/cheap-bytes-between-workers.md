@@ -73,6 +73,8 @@ We expected that to end R33, and it did not. A named curve also rules out the hy
 
 ## Several chunks for each request: not built
 
+They were [built later](chunks-off-the-event-loop.md), without new homes.
+
 The race's 8 MiB column bounds the gain on an idle machine at 0.3 to 0.4 s a gigabyte. On a busy one it may be 1, by sparing wake-ups. But a chunk's homes follow from its digest, so on 600 workers hardly two of a task's chunks share one.
 It would pay only in a small pool on several machines, or after homes are given to runs of chunks. That is the next thing to try, and it must keep the homes of stored cohorts and of earlier workers.
 
