@@ -8,9 +8,10 @@ The large rack had three of eight cores idle meanwhile.
 
 | the job | its checker | why |
 | --- | --- | --- |
-| short: under a second of multiplying, and not sampled | in another rack, as before | it would wait for the copy |
+| short: forecast to multiply for under 0.25 s, and not sampled | in another rack, as before | it would wait for the copy |
 | a long list of pairs | any other machine, first its squad or the spare that has its block | a list's copy is a few kilobytes, and an empty segment needs none |
 | a long dense table | in another rack if its group has a member there, and otherwise in its group | the copy is as large as the tile, and the other rack must receive it anyway. But a stranger would have to fetch the rows too |
+| any, while its spare in the other rack lags | the other spare | that has the rows. Another worker of the busy rack would have to fetch them |
 
 The rule of [who may check](who-may-check.md) is untouched. These figures are from the scheduler's model (`tests/scheduling/fetching.py`), for 70,000² on 96 cold one-core workers at 300 MB/s.
 It charges nothing for a checker's bands, so it shows shares and bytes, and not the seconds that real machines lose.
@@ -48,7 +49,7 @@ On one machine, 200 is about right. A band of 2,048 samples at 60,000 markers to
 A price of 1,000 for every pool would have changed the plan for 100,000 people on eight local workers to one that uses six of them. So it applies only to a pool of several machines.
 **We have not found out where the rest goes on those.** Bands that were prepared twice explain a fifth to two fifths.
 
-With that price, the forecast for the largest job is 417 CPU-seconds sampled and 559 unsampled, at our machine's rate. The measured figures were 498 and 681. It is still sampled, since it saves a quarter of the CPU.
+With that price, the forecast for the largest job is 417 CPU-seconds sampled and 559 unsampled, at our machine's rate. The measured figures were 498 and 681. That is for a sample of 27% of the markers. In the race below the job was no longer sampled, which by the earlier runs costs it no time.
 A job of 38,750² on 96 workers no longer comes near being sampled. `LEAST_GAIN` stays at 1.15: raising it would have corrected the price a second time.
 
 A job's rank now counts its bands. Without them the largest job counted for under four times the same researcher's next one, of an eighth of the entries, which therefore waited behind it.
@@ -57,6 +58,30 @@ A job's rank now counts its bands. Without them the largest job counted for unde
 
 A worker's sketches share one cache, of 100 MB on a worker of 2 GB, which drops the least recently used. A sampled job's need about 20 MB. But a finished job's sketches, of 2.4 MB each, stayed there too.
 A large job is paused for every smaller one, so its sketches were always the oldest. A job's sketches now go when it ends. A panel's stay.
+
+On six local workers of 1 GB, beside a stream of small jobs, a sampled job of 16,000 x 14,000 made 7, 3 and 7 of about 116 sketches twice before, and none in three runs after. Its checks took 4.9 to 5.1 CPU-seconds before, and 3.9 to 4.3 after.
+Those runs had the new ranks too, by which more small jobs passed the large one: it ended after 9 to 12 s beside 24 of them, against 7 s beside 16.
+
+## On twelve machines
+
+The first 41 jobs of `benchmarks.traffic`, on 96 one-core workers in racks of eight and four machines, with warm caches. Each figure is the median and the worst, in seconds. Every answer was right.
+
+| one run each, on the same machines | small | medium | large | lookups | geometric mean |
+| --- | --- | --- | --- | --- | --- |
+| 0.2.0 | 0.58, 1.4 | 1.54, 2.9 | 3.76, 17.9 | 1.17, 1.6 | 1.11 |
+| the first version of these changes | 0.55, 1.3 | 1.67, 4.8 | 4.08, 20.1 | 1.39, 4.2 | 1.28 |
+
+The small rack made 43% of the largest job's checks, against 79% in 0.2.0. The same researcher's next job took 3.0 s in both. The changes were not raced one by one.
+
+Most of the loss that was left came from nine seconds in which the small rack was full, while the host took two cores from one of its machines. Its spares were late, their checks went to its other workers, and those fetched 300 MB of rows a machine, against 80 in 0.2.0.
+Lists of pairs that took 3 to 10 s also still counted as short, since the bound was then a second and forecasts are under half of a busy pool's times. Hence the bound of 0.25 s, and the rule for a spare that lags.
+In the model, with the small rack ten times slower, that rule takes three dense tables from 3.5, 3.2 and 11.8 s to 1.7, 2.4 and 8.5. At four times slower it gains 0 to 6%, and a healthy pool copies at most 1% of its segments. The model charges nothing for a copy.
+
+Two more differences from 0.2.0 remain.
+
+- Each worker's event loop took 43 ms a second against 33, apart from its tasks and bytes. The link's queue accounts for four fifths of the loops' further CPU.
+- Middling dense tables have up to four times the tiles, since [the planner no longer counts on parity](the-code-comes-free.md) to pass a stalled task. They were level with 0.2.0 while the pool was quiet, 10 to 30% slower beside the largest job, and up to twice as slow in those nine seconds.
+  We left that, since smaller tiles are what bounds the cost of a stall.
 
 ## What failed
 
