@@ -248,6 +248,33 @@ def test_tiles_come_before_any_band_is_whole_and_are_held_against_the_final_dige
     assert service.fetched == Counter(right.keys()) + Counter(changed)
 
 
+@pytest.mark.parametrize("path", ["uncached"], indirect=True)
+@pytest.mark.parametrize("has_whole_bands", [False, True])
+def test_fetching_ahead_takes_up_further_tiles_until_a_band_is_whole(path, has_whole_bands):
+    service = Service(shape=(600, 777), tile=(16, 32))
+    early, service.is_done = sorted(without_a_whole_band(service)), False
+    with drafting(service, path) as draft:
+        draft.offer(Committed(outline=service.manifest, tiles=early[:600]))
+        assert draft.advance(0, None)
+        service.commit(draft, service.tiles if has_whole_bands else early)
+        assert len(service.fetched) < 600 if has_whole_bands else service.fetched == Counter(early)
+        service.complete(draft)
+    service.check(path)
+    assert service.fetched == Counter(service.tiles.keys())
+
+
+@pytest.mark.parametrize("path", ["uncached"], indirect=True)
+def test_no_more_is_fetched_ahead_once_the_job_is_done(path, monkeypatch):
+    service, kept, add = Service(shape=(600, 777), tile=(16, 32)), [], blocks._Waiting.add
+    monkeypatch.setattr(blocks._Waiting, "add", lambda *given: (kept.append(given[1]), add(*given)))
+    with drafting(service, path) as draft:
+        draft.offer(Committed(outline=service.manifest, tiles=sorted(without_a_whole_band(service))))
+        assert draft.advance(0, None)
+        service.complete(draft)
+    service.check(path)
+    assert 0 < len(kept) < len(service.tiles) // 2
+
+
 @pytest.mark.parametrize("kind", KINDS)
 @pytest.mark.parametrize("is_early", [False, True])
 def test_a_quota_that_has_room_only_for_the_table_is_enough(path, kind, is_early, monkeypatch):

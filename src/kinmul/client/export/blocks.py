@@ -6,11 +6,12 @@ import threading
 from collections import Counter
 from collections.abc import Callable, Collection, Generator, Iterable, Iterator, Mapping, Sequence
 from contextlib import closing, suppress
+from itertools import chain
 from pathlib import Path
 from typing import Any, NamedTuple, Protocol, TypeVar
 
 from kinmul.client.export.seals import Seals
-from kinmul.client.tiles.download import Download
+from kinmul.client.tiles.download import Download, Tiles
 from kinmul.client.tiles.stored import THREADED_TILE_BYTES
 from kinmul.client.tiles.tiling import Bands, Tiling
 from kinmul.client.transport.transfer import Progress
@@ -146,23 +147,32 @@ class Blocks:
         empty = [place for place in places if place not in self._held]
         yield from self._each(put, self._arriving(empty, download), empty)
 
-    def fetch_ahead(self, available: Collection[int], download: Download) -> Steps:
-        """Fetches some tiles whose band of rows is not whole yet, and keeps them until it is.
+    def fetch_ahead(self, available: Callable[[], Collection[int]], download: Download) -> Steps:
+        """Fetches tiles for as long as no band of rows is whole, and keeps them until theirs is.
 
         A short job on many workers has no whole band until it has almost ended, and the link would be idle.
+        It takes up tiles that become `available` meanwhile, so that its requests do not run dry.
         """
         known = {*self._numbers(self._unexamined), *self._waiting.tiles, *self._postponed}
         wanted = dict.fromkeys(self._tile_at[place] for place in self.lacking())
-        numbers = [number for number in wanted if number in available and number not in known]
-        for number, tile in self._fetch(numbers[:AHEAD_TILES] if self._waiting.has_room else [], download):
+
+        def next_numbers() -> list[int]:
+            if not self._waiting.has_room or self.lacking(committed := available()):
+                return []
+            numbers = [number for number in wanted if number in committed and number not in known]
+            known.update(numbers[:AHEAD_TILES])
+            return numbers[:AHEAD_TILES]
+
+        tiles = download.tiles(chain.from_iterable(iter(next_numbers, [])), AHEAD_TILES)
+        for number, tile in self._noting(tiles, download):
             if tile.data:
                 self._waiting.add(number, tile)
             if not self._waiting.has_room:
                 return
             yield
 
-    def _fetch(self, numbers: Sequence[int], download: Download) -> Iterator[tuple[int, _Tile]]:
-        for number, data in download.tiles(numbers):
+    def _noting(self, tiles: Tiles, download: Download) -> Iterator[tuple[int, _Tile]]:
+        for number, data in tiles:
             if not data:
                 self._postponed.add(number)
             yield number, _Tile(data, download.listed[number])
@@ -204,7 +214,7 @@ class Blocks:
         """Yields each tile with its places. For whole bands, a tile with two places is yielded for each."""
         by_tile = self.tiling.places(places)
         unfetched = {number for number in by_tile if number not in self._waiting.tiles}
-        fetched = self._fetch([number for number in by_tile if number in unfetched], download)
+        fetched = self._noting(download.tiles([each for each in by_tile if each in unfetched]), download)
         served = set(self._held)
         for own in [[place] for place in places] if self.writer.takes_whole_bands else by_tile.values():
             number = self._tile_at[own[0]]

@@ -81,6 +81,7 @@ class Draft:
     def complete(self, table: Table, progress: Progress | None) -> None:
         """Fetches all that the draft lacks of the done job's table, or has under another digest."""
         if self._round:
+            self._committed = set()  # so that no more is fetched ahead, while the disk waits
             self.advance(math.inf, progress)
         check_destination(self._path)  # again, since the job may have taken hours
         blocks = self._open(table.outline)
@@ -119,9 +120,10 @@ class Draft:
         places = blocks.lacking(self._committed)
         download = Download(self._service, blocks.tiling.outline, early=True, is_late=is_late)
         try:
-            yield from (
-                blocks.fill(places, download) if places else blocks.fetch_ahead(self._committed, download)
-            )
+            if places:
+                yield from blocks.fill(places, download)
+            else:
+                yield from blocks.fetch_ahead(lambda: self._committed, download)
         except OutOfTime:
             pass  # the caller looks whether the job has ended meanwhile, and raises if it has not
         except (Unavailable, Refused) as error:

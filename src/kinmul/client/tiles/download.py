@@ -4,7 +4,7 @@ import contextlib
 import math
 from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from functools import partial
-from itertools import chain
+from itertools import chain, islice
 
 from kinmul.client.tiles import manifests
 from kinmul.client.tiles.manifests import LACKS_TILES, READS
@@ -20,6 +20,7 @@ AHEAD = 16  # further bundles that may have come while one is late
 LISTED_BYTES = 256 << 20  # about so many are signed at once, so that a slow link uses its URLs in time
 LOOK_S = 2.0
 
+Tiles = Generator[tuple[int, bytes], None, None]
 Brought = list[tuple[int, bytes | None]]  # each part's number, and its bytes if they came and are sound
 
 
@@ -55,10 +56,13 @@ class Download:
     def close(self) -> None:
         self._is_closed = True
 
-    def tiles(self, numbers: Sequence[int]) -> Generator[tuple[int, bytes], None, None]:
-        """Each of these that is not empty, with its stored bytes, in this order."""
-        step = self._listed_at_once(manifests.tile_count(self._outline), bundles.MOST_TILES)
-        batches = (list(numbers[start : start + step]) for start in range(0, len(numbers), step))
+    def tiles(self, numbers: Iterable[int], most_listed: int = bundles.MOST_TILES) -> Tiles:
+        """Each of these that is not empty, with its stored bytes, in this order.
+
+        It takes up to `most_listed` numbers at a time, shortly before it requests their tiles.
+        """
+        step, rest = self._listed_at_once(manifests.tile_count(self._outline), most_listed), iter(numbers)
+        batches = iter(lambda: list(islice(rest, step)), [])
         with contextlib.closing(self):
             yield from self._tiles_of(chain.from_iterable(self._list_tiles(each).bundles for each in batches))
 
