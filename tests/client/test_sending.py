@@ -14,6 +14,7 @@ import pytest
 
 from kinmul.client.cohorts import sending, upload
 from kinmul.client.cohorts.sending import Sender
+from kinmul.client.transport import ids
 from kinmul.client.transport.service import ServiceConnection
 from kinmul.data.cohorts.sources import open_source
 from kinmul.errors import Refused, Unavailable
@@ -21,6 +22,7 @@ from kinmul.net import policy
 from kinmul.net.policy import Budget, TryAgain, Unreachable
 from kinmul.net.proof import PROOF_HEADER
 from kinmul.protocol import models
+from kinmul.protocol.ids import MOST_BLOCKS
 from tests.buckets.mock import serving
 from tests.cluster import wait_until
 
@@ -146,7 +148,7 @@ def test_an_upload_gives_up_its_further_streams_when_the_store_slows_down():
 def test_a_refusal_is_passed_on_only_if_the_upload_is_known_not_to_be_complete(monkeypatch, answer, raised):
     """N2662. `Refused` promises that nothing was changed."""
     refusal = Refused("bad-input", "it is complete, and takes no more chunks")
-    monkeypatch.setattr(upload.ids, "send", Mock(side_effect=refusal))
+    monkeypatch.setattr(upload.ids, "sending", Mock(side_effect=refusal))
     service = SimpleNamespace(call=Mock(side_effect=answer), change=Mock(side_effect=answer))
     uploader = upload.Uploader(service, SimpleNamespace(spans=list), None)
     with pytest.raises(raised) as error:
@@ -204,3 +206,40 @@ def test_the_time_for_which_an_upload_was_suspended_is_no_failure(monkeypatch, f
     sender._service.timeout_s = 60
     sender.put(0, b"chunk", "digest")
     assert len(tries) > failures
+
+
+def test_chunks_do_not_wait_for_the_sample_ids_and_stop_when_those_are_refused(monkeypatch):
+    chunk_is_sent, paths = threading.Event(), []
+
+    def call(_, method, path, *__, **options):
+        paths.append(path)
+        assert method != "POST" or chunk_is_sent.wait(30)
+        raise Refused("no-room", "the IDs pass the quota")
+
+    def send_all(_, progress):
+        chunk_is_sent.set()
+        wait_until(lambda: progress(1, 2), "the refusal")
+
+    service = SimpleNamespace(call=call, change=lambda method, path: paths.append(method))
+    uploader = upload.Uploader(service, open_source([[0]]), None, [b"block"])
+    monkeypatch.setattr(uploader, "_send_all", send_all)
+    with pytest.raises(Refused, match="the IDs"):
+        uploader.finish(SimpleNamespace(id="c-1"), SimpleNamespace(ids="0" * 64), None)
+    assert paths[:2] == ["/uploads/c-1/ids", "DELETE"]
+
+
+def test_an_interrupted_upload_does_not_go_on_sending_its_sample_ids():
+    began, ended = threading.Semaphore(0), []
+
+    def call(*_, look, **__):
+        began.release()
+        with pytest.raises(InterruptedError):
+            wait_until(look, "the interruption")
+        ended.append(True)
+
+    blocks = [b"block"] * 10 * MOST_BLOCKS
+    with pytest.raises(KeyboardInterrupt), ids.sending(SimpleNamespace(call=call), "c-1", "0" * 64, blocks):
+        assert all(began.acquire(timeout=30) for _ in range(ids.STREAMS))
+        raise KeyboardInterrupt
+    wait_until(lambda: len(ended) == ids.STREAMS, "the end of the calls")
+    assert not began.acquire(blocking=False)

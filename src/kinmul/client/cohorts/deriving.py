@@ -264,8 +264,8 @@ def _store(
     while not (cohort := upload.cohort):
         tries += 1
         try:
-            ids.send(service, upload.id, completion.ids, id_blocks)
-            digests = make_chunks(upload)
+            with ids.sending(service, upload.id, completion.ids, id_blocks):
+                digests = make_chunks(upload)
             body = completion.model_copy(
                 update={"digests": digests, "namings": upload.namings, "choice": choice.decode()}
             )

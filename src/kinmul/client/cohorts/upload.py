@@ -162,9 +162,14 @@ class Uploader:
     def finish(
         self, upload: models.Upload, completion: models.Completion, progress: Progress | None
     ) -> models.CohortInfo:
+        def report(done: int, total: int) -> None:
+            raise_failure()
+            if progress:
+                progress(done, total)
+
         try:
-            ids.send(self._service, upload.id, completion.ids, self._id_blocks)
-            self._send_all(upload, progress)
+            with ids.sending(self._service, upload.id, completion.ids, self._id_blocks) as raise_failure:
+                self._send_all(upload, report)
             self._source.last_check()
             return self._complete(upload, completion)
         except Refused:

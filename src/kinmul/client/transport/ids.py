@@ -1,8 +1,10 @@
 """Sends and fetches the blocks in which a large cohort has its sample IDs."""
 
 import base64
-from collections.abc import Iterator, Sequence
-from contextlib import suppress
+from collections import deque
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
 from functools import partial
 from itertools import chain
 
@@ -32,17 +34,36 @@ def set_apart(completion: models.Completion) -> tuple[models.Completion, list[by
     )
 
 
-def send(service: ServiceConnection, upload_id: str, digest: str | None, blocks: Sequence[bytes]) -> None:
-    if not digest:
-        return
-    step = min(MOST_BLOCKS, MOST_SENT_BYTES // max(map(len, blocks)))
+@contextmanager
+def sending(
+    service: ServiceConnection, upload_id: str, digest: str | None, blocks: Sequence[bytes]
+) -> Iterator[Callable[[], None]]:
+    """Sends the blocks while the caller makes the chunks. Yields a function that raises if one has failed."""
+    step, is_wanted = min(MOST_BLOCKS, MOST_SENT_BYTES // max(map(len, blocks), default=1)), True
+
+    def look() -> None:
+        if not is_wanted:
+            raise InterruptedError
 
     def send_some(first: int) -> None:
+        assert digest
         texts = [base64.b64encode(block).decode() for block in blocks[first : first + step]]
         sent = SentBlocks(digest=digest, first=first, blocks=texts)
-        service.call(type(None), "POST", f"/uploads/{upload_id}/ids", sent, work_s=2)
+        service.call(type(None), "POST", f"/uploads/{upload_id}/ids", sent, work_s=2, look=look)
 
-    list(in_order(send_some, range(0, len(blocks), step), STREAMS))
+    def raise_failure() -> None:
+        while calls and calls[0].done():
+            calls.popleft().result()
+
+    threads = ThreadPoolExecutor(STREAMS, "kinmul-ids")
+    try:
+        calls = deque(threads.submit(send_some, first) for first in range(0, len(blocks), step))
+        yield raise_failure
+        for call in calls:
+            call.result()
+    finally:
+        is_wanted = False
+        threads.shutdown(wait=False, cancel_futures=True)
 
 
 def open_blocks(
