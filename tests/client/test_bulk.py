@@ -191,6 +191,12 @@ def test_only_a_long_download_imports_pyqwest_and_it_has_the_same_authority(serv
 
 
 @over_tls
+def test_a_long_download_works_without_pyqwest(server, tmp_path):
+    with reader(server, tmp_path, "sys.modules['pyqwest'] = None; read(connect(), 4)") as process:
+        assert process.wait(60) == 0
+
+
+@over_tls
 def test_a_child_that_is_forked_after_a_long_download_reads_too_and_so_does_its_parent(server, tmp_path):
     program = """
 read(own := connect(), 3)

@@ -60,8 +60,8 @@ class NativeTransport(BulkTransport):
                 kind = httpx.ConnectTimeout if isinstance(error, ConnectionError) else httpx.ReadTimeout
                 raise kind("timed out") from None
             except Exception:
-                # pyqwest is stricter about certificates, and its messages hold the signed URL. So the
-                # standard library tries too, and names the cause if it fails.
+                # pyqwest is stricter about certificates, may not be installed, and puts the signed URL in its
+                # messages. So the standard library tries too, and names the cause if it fails.
                 self._rests_until[request.url.netloc] = time.monotonic() + REST_S
         response = super().handle_request(request)
         self._answered_bytes += int(response.headers.get("Content-Length", 0))
