@@ -256,11 +256,25 @@ def test_fetching_ahead_takes_up_further_tiles_until_a_band_is_whole(path, has_w
     with drafting(service, path) as draft:
         draft.offer(Committed(outline=service.manifest, tiles=early[:600]))
         assert draft.advance(0, None)
-        service.commit(draft, service.tiles if has_whole_bands else early)
+        draft.offer(
+            Committed(outline=service.manifest, tiles=list(service.tiles if has_whole_bands else early))
+        )
+        assert draft.advance(math.inf, None)  # so that its caller does not wait before the next round
         assert len(service.fetched) < 600 if has_whole_bands else service.fetched == Counter(early)
         service.complete(draft)
     service.check(path)
     assert service.fetched == Counter(service.tiles.keys())
+
+
+@pytest.mark.parametrize("path", ["uncached"], indirect=True)
+def test_bands_whose_tiles_have_come_are_written_between_the_others(path, monkeypatch):
+    service, written, release = Service(shape=(256, 777)), [], npy.NpyWriter.release
+    monkeypatch.setattr(npy.NpyWriter, "release", lambda *given: (written.append(given[1]), release(*given)))
+    with drafting(service, path) as draft:
+        service.commit(draft, sorted(without_a_whole_band(service))[:32])  # most of the first four bands
+        service.complete(draft)
+    service.check(path)
+    assert [band < 4 for band in written] == [False, True] * 4
 
 
 @pytest.mark.parametrize("path", ["uncached"], indirect=True)

@@ -3,7 +3,7 @@
 import math
 import shutil
 import threading
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable, Collection, Generator, Iterable, Iterator, Mapping, Sequence
 from contextlib import closing, suppress
 from itertools import chain
@@ -144,7 +144,7 @@ class Blocks:
             return own
 
         yield from self._recover([place for place in places if place in self._unexamined], download)
-        empty = [place for place in places if place not in self._held]
+        empty = self._evenly([place for place in places if place not in self._held])
         yield from self._each(put, self._arriving(empty, download), empty)
 
     def fetch_ahead(self, available: Callable[[], Collection[int]], download: Download) -> Steps:
@@ -170,6 +170,21 @@ class Blocks:
             if not self._waiting.has_room:
                 return
             yield
+
+    def _evenly(self, places: list[Bands]) -> list[Bands]:
+        """Orders the bands of rows so that those whose tiles wait here lie evenly among the others.
+
+        The link would be idle while several such bands in a row are written.
+        """
+        rows = dict.fromkeys(row for row, _ in places)
+        waiting = Counter(place[0] for place in places if self._tile_at[place] in self._waiting.tiles)
+        left, total, surplus = deque(sorted(rows, key=waiting.__getitem__)), waiting.total(), 0
+        turn: dict[int, int] = {}
+        while left:
+            row = left.pop() if surplus < 0 else left.popleft()
+            surplus += waiting[row] * len(rows) - total
+            turn[row] = len(turn)
+        return sorted(places, key=lambda place: turn[place[0]])
 
     def _noting(self, tiles: Tiles, download: Download) -> Iterator[tuple[int, _Tile]]:
         for number, data in tiles:

@@ -63,20 +63,21 @@ class Draft:
         self._committed = set(committed.tiles)
 
     def advance(self, seconds: float, progress: Progress | None, deadline: float = math.inf) -> bool:
-        """Fetches committed tiles for about so long. Returns whether it was stopped with some under way.
+        """Fetches committed tiles for about so long. Returns whether it may have more to do at once.
 
         It waits for a late tile beyond those seconds, but not beyond the deadline.
         """
         if not (blocks := self._blocks):
             return False
         stop_at, self._deadline = time.monotonic() + seconds, deadline
+        is_older = self._round is not None  # than the latest offer
         self._round = self._round or self._fetch_early(blocks)
         for _ in self._round:
             blocks.show(progress)
             if time.monotonic() > stop_at:
                 return True
         self._round = None
-        return False
+        return is_older
 
     def complete(self, table: Table, progress: Progress | None) -> None:
         """Fetches all that the draft lacks of the done job's table, or has under another digest."""

@@ -236,6 +236,7 @@ class _MappedBands:
         self._whole = self._mapping(range(layout.padded_size)) if in_memory else None
         ahead = range(len(layout.starts) if in_memory else 0)
         self._maps = {band: self._mappers.submit(self._map, band) for band in ahead}
+        self._released: list[int] = []
 
     def open(self, band: int, writing: bool) -> NDArray[np.uint8]:
         with self._lock:
@@ -247,7 +248,8 @@ class _MappedBands:
     def release(self, band: int) -> None:
         with self._lock:
             if band in self._maps:
-                self._mappers.submit(self._unmap, band, self._maps.pop(band))
+                self._released.append(band)
+                self._mappers.submit(self._unmap, self._maps.pop(band), self._released[-3:])
 
     def flush(self) -> None:
         for band in list(self._maps):
@@ -271,16 +273,12 @@ class _MappedBands:
     def _mapping(self, pages: range) -> NDArray[np.uint8]:
         return np.frombuffer(mmap.mmap(self._file.fileno(), len(pages), offset=pages.start), np.uint8)
 
-    def _unmap(self, band: int, mapped: Future[NDArray[np.uint8]]) -> None:
-        """Has the disk start on this band, and drops from the cache what it has written of earlier ones."""
-        _advise(
-            mapped.result(), _MADV_DONTNEED
-        )  # unlike unmapping, it does not hold up other threads' faults
+    def _unmap(self, mapped: Future[NDArray[np.uint8]], latest: Sequence[int]) -> None:
+        """Has the disk start on this band, and drops from the cache what it has written of the `latest`."""
+        _advise(mapped.result(), _MADV_DONTNEED)  # unmapping would hold up other threads' faults
         if sys.platform == "linux" and not self._in_memory:
-            earlier, own = self._layout.bytes_of(max(0, band - 2)), self._layout.bytes_of(band)
-            os.posix_fadvise(
-                self._file.fileno(), earlier.start, own.stop - earlier.start, os.POSIX_FADV_DONTNEED
-            )
+            for own in map(self._layout.bytes_of, latest):
+                os.posix_fadvise(self._file.fileno(), own.start, len(own), os.POSIX_FADV_DONTNEED)
 
 
 def mapped(path: Path, shape: tuple[int, int], dtype: np.dtype[Any]) -> NDArray[Any]:
