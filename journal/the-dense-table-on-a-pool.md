@@ -28,7 +28,7 @@ The whole process then used less than one core. Python gives up the interpreter'
 | pyqwest, to the disk | 7.1 and 8.7 s against 15.4 and 10.9, with 6.5 and 6.9 s of user time against 7.8 and 8.2 | see below |
 
 pyqwest is the next step, as it was before. The runs are too noisy to say by how much. Every client would need it, and timeouts, proxies, interruptions and the trusted authorities would all need new tests.
-[The trial](../experiments/transport/bundles_by_pyqwest.py) is kept.
+It was [taken later](the-clients-link.md).
 
 **The writer is not the limit.** By itself, it filled and synced 3.9 GB in mapped bands at about 3 GB/s on the pool's client. The first tiles of a band do wait for one another, since they all fault on the same pages in the same order.
 
