@@ -79,6 +79,7 @@ The later two had other changes of the same day too, to the upload and the clien
 
 - **Memory.** A request's further chunks take at most 1/96 of the inputs' share, so a worker of 2 GiB takes one or two along. Six such requests, expanded, and six such replies are 2.8% of a worker's memory. A home that has six under way adds nothing to further replies.
 - **Threads.** Up to six movers in a process, which start when they are needed.
+- **Uploads and calls** pass through the new transport too. A put of 2 MiB cost the worker 5.5, 6.0 and 5.9 ms against 6.5, 6.6 and 5.3, and the echo of as large a call 8.3, 8.2 and 7.7 against 7.9, 7.8 and 7.7.
 - **A backup that wins** now throws away the other chunks of its request too.
 - **The queue's files have a new format and new names.** While a machine runs workers of both versions, it has two queues.
 - **About 500 lines.** The transport is plumbing, but we found no library that does this and keeps the listener's bounds.
@@ -92,6 +93,9 @@ The later two had other changes of the same day too, to the upload and the clien
 | A native loop over TLS records for the reader | It needs OpenSSL's headers to install, and so a second path, or else a private pointer of Python's. pyqwest already decrypts without the lock. It still hands over about eight parts for each chunk, which is the largest item left on the loop. |
 | One client in place of `BulkClient` and `HttpClient` | The reasons for two [still hold](cheap-bytes-between-workers.md#the-race-of-transports): pyqwest says farewell to a frozen peer, and aiohttp decrypts on the loop. |
 | Choosing the further chunks after the transfer has its place | Built first. Neighbours chose the same ones in the moment between, and fetched a quarter of the chunks twice. |
+
+**A mistake that the races had.** When a reader hung up within a body, the mover's exception kept that body in a cycle until the collector came. A home counts such replies, so after six lost backups it sent single chunks for a while.
+We found it only afterwards, and do not know what it cost them.
 
 ## What stands in the way
 

@@ -2,11 +2,14 @@
 
 import asyncio
 import contextlib
+import gc
 import os
 import socket
 import ssl
 import struct
+import weakref
 
+import numpy as np
 import psutil
 import pytest
 
@@ -104,6 +107,28 @@ async def test_a_connection_that_ends_within_a_body_is_closed_quietly(port, monk
         await until_none_is_open(port)
     is_whole = (await request(port)).body == BODY
     assert is_whole
+
+
+@pytest.mark.parametrize("patience_ms", [0, 60_000], ids=["with the loop", "with a mover"])
+async def test_a_body_that_its_reader_gives_up_is_freed_without_the_collector(monkeypatch, patience_ms):
+    """A home counts the large replies that are still in its memory."""
+
+    async def huge(_):
+        bodies.append(weakref.ref(body := np.zeros(len(BODY), np.uint8)))
+        return http.Reply(200, body.data)
+
+    monkeypatch.setattr(tls_transport, "PATIENCE_MS", patience_ms)
+    server, bodies = pool.server({("GET", "/"): huge}), []
+    gc.disable()
+    try:
+        for each in await asyncio.to_thread(ask, await server.start("127.0.0.1", 0)):
+            each.close()
+        async with asyncio.timeout(20):
+            while bodies[0]() is not None:
+                await asyncio.sleep(0.01)
+    finally:
+        gc.enable()
+        await server.close()
 
 
 @pytest.mark.parametrize("comes_to", ["the handshake", "the request"])

@@ -26,7 +26,8 @@ class Pool:
     def __init__(self, stack, folder):
         self.stack, self.folder, self.store = stack, folder, Store(CHUNKS)
         self.digests = list(map(chunks.digest, self.store.parts))
-        self.requests = []  # the digests that each reply was to carry
+        self.requests = []  # the digests that were asked for together
+        self.left_out = Counter()  # since the home had no room for them just then
         self.homes = []
 
     async def start(self, along=lambda home, digests: home.answer_along(digests), answer=rows.Inputs.answer):
@@ -51,7 +52,9 @@ class Pool:
 
         async def further(digests):
             self.requests.append(digests)
-            return await along(home, digests)
+            sizes, data = await along(home, digests)
+            self.left_out.update(() if sizes else digests)
+            return sizes, data
 
         server = pool.server(peers.routes(one, None, None, along=along and further))
         self.stack.push_async_callback(server.close)
@@ -74,7 +77,8 @@ class Pool:
         return reader
 
     def sent(self):
-        return Counter(digest for each in self.requests for digest in each if digest in self.digests)
+        asked = Counter(digest for each in self.requests for digest in each if digest in self.digests)
+        return asked - self.left_out
 
 
 @pytest.fixture

@@ -48,7 +48,8 @@ def _do(errand: Callable[[], T], outcome: asyncio.Future[T]) -> None:
     try:
         settle = partial(outcome.set_result, errand())
     except Exception as error:
-        settle = partial(outcome.set_exception, error)
+        # Its traceback would keep the errand's bytes in a cycle, until the collector comes.
+        settle = partial(outcome.set_exception, error.with_traceback(None))
     _unfinished.remove(outcome)
     with contextlib.suppress(RuntimeError):  # the loop has ended
         outcome.get_loop().call_soon_threadsafe(lambda: None if outcome.cancelled() else settle())
