@@ -37,6 +37,8 @@ One ledger was filled by `tests/ledger/year_of_jobs.py`, on a machine with a loa
 
 The median during the copy was 15 to 27 ms, against 13 and 22 ms without erasure. We did not find out where the 0.7 s go. A wait for the table's lock is cut off after 0.5 s, and calls queue behind it for that long.
 
+That limit was under the second after which PostgreSQL makes autovacuum give way, so a long autovacuum could hold off every round, also those of `VACUUM FULL`. It now gives way after 50 ms. The figures above are from before that change.
+
 Three replicated ledgers then did 275 rounds under transfers between rows, while we killed the primary, killed a standby, stopped the primary and killed all, three times each. Every snapshot had the right sum, the three ended with the same rows, and no disk came under suspicion.
 
 ## What it costs

@@ -136,6 +136,21 @@ async def test_no_change_is_lost_that_is_made_meanwhile(filled: Desk, server: Se
     assert_indexes_lead_to_all_rows(server)
 
 
+async def test_a_slow_autovacuum_gives_way(filled: Desk, server: Server):
+    server.sql("""ALTER TABLE jobs SET (autovacuum_vacuum_threshold = 1, autovacuum_vacuum_cost_delay = 100,
+        autovacuum_vacuum_cost_limit = 1); UPDATE jobs SET needs = 1""")
+    with psycopg.connect(connect.dsn(server.config), user=connect.SUPERUSER, autocommit=True) as link:
+        for statement in "ALTER SYSTEM SET autovacuum_naptime = 1", "SELECT pg_reload_conf()":
+            link.execute(statement)
+        at_work = "SELECT 1 FROM pg_stat_progress_vacuum WHERE relid = 'jobs'::regclass"
+        wait_until(lambda: server.sql(at_work), "autovacuum")
+        for statement in "ALTER SYSTEM RESET autovacuum_naptime", "SELECT pg_reload_conf()":
+            link.execute(statement)
+    former = files(server)
+    rewrite(server)
+    assert not former & files(server)
+
+
 async def test_a_row_that_was_locked_is_copied_later(filled: Desk, server: Server, other, monkeypatch):
     before, rest = rows(server), repacking._rest_until
     monkeypatch.setattr(repacking, "_rest_until", lambda *given: (other.execute("ROLLBACK"), rest(*given)))

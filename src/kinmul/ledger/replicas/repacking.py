@@ -126,7 +126,7 @@ def _insist(connection: Connection, statements: str) -> None:
         try:
             connection.execute(statements.encode())
             return
-        except psycopg.errors.LockNotAvailable:
+        except (psycopg.errors.LockNotAvailable, psycopg.errors.DeadlockDetected):
             _rest_until(deadline, "a transaction keeps the table locked", 1)
 
 

@@ -19,7 +19,8 @@ _DROP_STATISTICS = """DELETE FROM pg_statistic USING pg_attribute
         OR attrelid::regclass::text IN ('cohorts', 'jobs')
             AND attname IN ('key', 'a_name', 'b_name', 'source'))"""
 # Requests queue behind a statement that waits for a table, so it gives way to a long reader such as a backup.
-_OPTIONS = "-c lock_timeout=500ms"
+# Autovacuum gives way to that statement after `deadlock_timeout`.
+_OPTIONS = "-c lock_timeout=500ms -c deadlock_timeout=50ms"
 
 # A row's long values lie in other blocks. If one of those is lost, the row would stop every backup.
 _DROP_UNREADABLE_ROWS = """SET session_replication_role = replica;
