@@ -36,7 +36,7 @@ We had suspected other waits. On the real machines the sender's queue took 5 to 
    A reply is late only if one of its chunks is. The machine's queue lists these chunks too, so neighbours still fetch each once.
 4. **Bodies are allocated in threads, as zeros.** In a real job on one machine, `np.empty` and `read_bytes` had 16% of the lock's samples. We take that for the page fault of a growing heap. numpy releases the lock only for zeros. Afterwards the joining of bodies had 2%.
 5. **A sampled job fetches the rows for its draw first.** On the pool, workers computed nothing in the job's first 6.5 s; they only fetched. The few rows from which the markers' classes follow were asked for last,
-   and so queued behind every band of every task. This was found in the last race's traces, and **its gain is not measured.** It can be at most those seconds.
+   and so queued behind every band of every task. This was found in the second race's traces. In the next, the worker that we looked at computed from the start. **Its gain in seconds is not measured.**
 
 ## Each change by itself
 
@@ -75,6 +75,8 @@ These rates include reading every band, which is twice the bytes that were fetch
 From the job's first second to its sixth, the twelve workers wrote chunks at 48 to 202 MB/s before, and at 91 to 297 in the last row.
 The later two had other changes of the same day too, to the upload and the client. A dense table of 30,000² took 6.8 and 7.8 s before, and 7.2 and 5.6 in the second row.
 
+With all five changes, and with another user's small job every second, the job took 41.0 s at 105 MB/s. That was a later borrowing, with no run of the old version beside it.
+
 ## What it costs
 
 - **Memory.** A request's further chunks take at most 1/96 of the inputs' share, so a worker of 2 GiB takes one or two along. Six such requests, expanded, and six such replies are 2.8% of a worker's memory. A home that has six under way adds nothing to further replies.
@@ -99,11 +101,13 @@ We found it only afterwards, and do not know what it cost them.
 
 ## What stands in the way
 
-The counters of the last race show three things. They do not show why some workers got 91 MB/s at first, and others 297. The event loop is no longer full: it used 0.35 to 0.45 of a core, and waited for one 3 to 12% of the time.
+The races' counters show four things. They do not show why some workers got 91 MB/s at first, and others 297. The event loop is no longer full: it used 0.35 to 0.45 of a core, and waited for one 3 to 12% of the time.
 
 - **A worker does not always have something to fetch.** Its tasks come in waves, and it fetches and computes in turn. While it computed, about one of its six places was in use. More tasks in hand, or fetching during the upload, would fill those gaps.
 - **Workers stall when they begin to compute.** The loop's delay then rose from under 1 ms to between 10 and 30, with cores to spare, and requests took 200 to 500 ms instead of 100. Six places are soon all held by stalled homes.
   We suspect the faults and mappings of fresh memory for bands of 90 MB, some under the interpreter's lock. That is not shown.
+- **Beside small jobs, the sender's queue matters.** A large job is then held to four places at each end. On one worker, a reply waited 5 to 170 ms for its place, in means of three seconds, where a request took about 220. Without small jobs it had been 2 to 55.
+  Larger replies hold a place for longer. [That queue has never shown a gain](one-queue-for-a-link.md#each-choice-by-itself), so a race without it is the next thing to try. The small jobs' own times were not compared.
 - **Large pools get smaller requests,** since fewer of the waiting chunks share a home. These are chunks in a request, of at most six, by a model of the choice alone. Only twelve workers were run.
 
 | workers | one band is waited for | four | fifteen |
