@@ -5,17 +5,33 @@ is of this checkout. The client of an earlier one announces no job, so workers t
 """
 
 import argparse
+import contextlib
 import os
 import subprocess
 import sys
+import threading
+import time
 import tomllib
 from pathlib import Path
+
+import numpy as np
 
 import kinmul
 from benchmarks.cut_off import INSIDE, wait_until
 from benchmarks.service import folder
 from benchmarks.shared_links import Switch
 from benchmarks.slow_links import NETWORK, cluster
+
+
+def run_small_jobs(client: kinmul.Client, pause_s: float) -> None:
+    """One after the other, until the cluster ends."""
+    calls = np.random.default_rng().integers(0, 3, (1000, 4000), np.int8)
+    with contextlib.suppress(kinmul.KinmulError):
+        cohort = client.upload(calls)
+        while True:
+            (job := client.submit(cohort, reuse=False)).wait()
+            job.delete()
+            time.sleep(pause_s)
 
 
 def run(asked: argparse.Namespace, config: Path) -> None:
@@ -25,6 +41,9 @@ def run(asked: argparse.Namespace, config: Path) -> None:
         url, token = f"http://{NETWORK}.1:7000", tomllib.loads(config.read_text())["secrets"]["admin_token"]
         admin = kinmul.connect(url, token=token)
         wait_until(lambda: sum(each.state == "live" for each in admin.workers()) == asked.machines)
+        if asked.small_pause_s is not None:
+            other = kinmul.connect(url, token=admin.add_user("other"))
+            threading.Thread(target=run_small_jobs, args=(other, asked.small_pause_s), daemon=True).start()
         environment = os.environ | {"KINMUL_URL": url, "KINMUL_TOKEN": token}
         for case in asked.cases:
             for checkout in asked.repeats * [each.absolute() for each in asked.checkouts]:
@@ -41,6 +60,7 @@ def main() -> None:
     parser.add_argument("--checkouts", nargs="+", type=Path, default=[Path()], help="each with its .venv")
     parser.add_argument("--machines", type=int, default=12, help="of one worker each")
     parser.add_argument("--mb-s", type=float, default=40, help="of each machine, each way")
+    parser.add_argument("--small-pause-s", type=float, help="between small jobs that run beside it")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--dir", help="for the nodes' folders. Each run leaves its chunks in every cache")
     parser.add_argument("--keep", action="store_true", help="that folder, for its logs")

@@ -3,6 +3,7 @@
 import asyncio
 import os
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -12,6 +13,7 @@ from kinmul.data import chunks
 from kinmul.errors import Corrupt
 from kinmul.pool.spreading import Homes
 from kinmul.protocol.tasks import Address, Expect
+from kinmul.worker import service
 from kinmul.worker.inputs.cache import DiskCache
 from kinmul.worker.inputs.rows import TRANSFERS, Inputs
 from kinmul.worker.requests import expecting
@@ -30,9 +32,9 @@ def start(stack, tmp_path):  # noqa: F811
         inputs = Inputs("own", disk, CHUNK_BYTES, others, store, joined(stack, tmp_path / "link"))
         inputs.homes = Homes([Address(f"peer-{n}", "127.0.0.1", 0) for n in range(20)])
         others.down = frozenset(each.name for each in inputs.homes.pool)
-        worker = SimpleNamespace(store=store, disk=disk, neighbour=neighbour, has_jobs=False)
+        worker = SimpleNamespace(store=store, disk=disk, neighbour=neighbour, runs_long_job=False)
         worker.digests = list(map(chunks.digest, store.parts))
-        worker.expected = expecting.Expectations("own", inputs, disk, lambda: worker.has_jobs)
+        worker.expected = expecting.Expectations("own", inputs, disk, lambda: worker.runs_long_job)
         stack.callback(asyncio.create_task(worker.expected.run()).cancel)
         return worker
 
@@ -95,33 +97,33 @@ async def test_an_upload_that_gets_no_job_leaves_only_what_was_there_before(star
     await until(lambda: os.listdir(worker.disk.directory) == [worker.digests[3]])
 
 
-async def test_it_fetches_nothing_while_it_has_a_job(start):
+async def test_it_fetches_nothing_while_it_runs_a_long_job(start):
     worker = start()
-    worker.has_jobs = True
+    worker.runs_long_job = True
     tell(worker, range(COUNT))
     await has_looked_again(worker)
     assert not worker.store.reads
-    worker.has_jobs = False
+    worker.runs_long_job = False
     await until(lambda: len(cached(worker)) == COUNT)
 
 
-async def test_a_job_that_comes_meanwhile_stops_it_and_it_goes_on_afterwards(start):
+async def test_a_long_job_that_comes_meanwhile_stops_it_and_it_goes_on_afterwards(start):
     worker, may_send = start(), asyncio.Event()
     get_chunk = worker.store.get_chunk
 
     async def held_back(*request):
-        worker.has_jobs |= not may_send.is_set()
+        worker.runs_long_job |= not may_send.is_set()
         await may_send.wait()
         return await get_chunk(*request)
 
     worker.store.get_chunk = held_back
     tell(worker, range(COUNT))
-    await until(lambda: worker.has_jobs)
+    await until(lambda: worker.runs_long_job)
     await has_looked_again(worker)
     may_send.set()
     await has_looked_again(worker)
     assert len(worker.store.reads) <= 2 * TRANSFERS
-    worker.has_jobs = False
+    worker.runs_long_job = False
     await until(lambda: len(cached(worker)) == COUNT)
 
 
@@ -150,3 +152,12 @@ async def test_a_chunk_that_cannot_be_had_does_not_keep_it_from_later_ones(start
     await until(lambda: failed)
     tell(worker, [1, 2])
     await until(lambda: cached(worker) == [1, 2])
+
+
+def test_neither_a_short_job_nor_one_without_tasks_counts_as_long():
+    worker = service.Worker(Mock(), Mock(former=()))
+    worker._steps = Mock(has_jobs=False)
+    worker._jobs = {"short": Mock(busy=True, remaining_s=0.5), "idle": Mock(busy=False, remaining_s=60)}
+    assert not worker._runs_long_job()
+    worker._jobs["idle"].busy = True
+    assert worker._runs_long_job()

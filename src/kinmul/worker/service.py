@@ -141,7 +141,7 @@ class Worker:
         self._pilots = Pilots(self._equipment)
         self._steps = StepJobs(self._config, self._equipment, lambda: self.member)
         self._expected = Expectations(
-            site.name, self._equipment.inputs, self._equipment.cache, self._has_jobs
+            site.name, self._equipment.inputs, self._equipment.cache, self._runs_long_job
         )
         self._copier = Copier(self._equipment.tiles, self._equipment.store, self._runs_short_job_besides)
         self._watch = watching.Watch(site.name, self._equipment.peers.probe, site.cores)
@@ -352,8 +352,10 @@ class Worker:
             if job.busy and job.coordinator != coordinator and outranks(new.rank, job.context.rank):
                 self._callers[job.coordinator].report_now()
 
-    def _has_jobs(self) -> bool:
-        return bool(self._jobs) or self._steps.has_jobs
+    def _runs_long_job(self) -> bool:
+        return self._steps.has_jobs or any(
+            job.busy and job.remaining_s >= SHORT_JOB_S for job in self._jobs.values()
+        )
 
     def _runs_short_job_besides(self, job_id: str) -> bool:
         others = (job for name, job in self._jobs.items() if name != job_id)

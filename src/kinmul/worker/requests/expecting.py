@@ -1,7 +1,8 @@
 """Fetching the chunks of an unfinished upload, for a job that is expected to read them here.
 
-It goes on only while this worker has no job, so it evicts nothing that one needs. On the links that it shares
-with other workers it comes last. What it has fetched is dropped again unless a job comes for that cohort.
+It pauses while this worker runs a long job, whose chunks it could evict. A pool nearly always runs some short
+job, so it goes on beside those: their chunks are the cache's newest, and on the links it comes last.
+What it has fetched is dropped again unless a job comes for that cohort.
 """
 
 import asyncio
@@ -45,8 +46,8 @@ class _Upload:
 
 
 class Expectations:
-    def __init__(self, name: str, inputs: Inputs, disk: DiskCache, has_jobs: Callable[[], bool]) -> None:
-        self._name, self._inputs, self._disk, self._has_jobs = name, inputs, disk, has_jobs
+    def __init__(self, name: str, inputs: Inputs, disk: DiskCache, runs_long_job: Callable[[], bool]) -> None:
+        self._name, self._inputs, self._disk, self._runs_long_job = name, inputs, disk, runs_long_job
         self._uploads: dict[str, _Upload] = {}
         self._heard = asyncio.Event()
 
@@ -80,10 +81,10 @@ class Expectations:
             # A store node may share this disk, and the upload waits for its syncs.
             self._disk.writes_steadily = not all(each.has_job for each in self._uploads.values())
             turns = [each for each in self._uploads.values() if each.waiting and self._room_for(each)]
-            if not turns or self._has_jobs():
+            if not turns or self._runs_long_job():
                 await asyncio.sleep(LOOK_S)
             for upload in turns:
-                if not self._has_jobs():
+                if not self._runs_long_job():
                     await self._fetch_some(upload)
             if not self._uploads:
                 self._heard.clear()
@@ -104,7 +105,7 @@ class Expectations:
         source = Input(upload.cohort, upload.digests, routes, by_bands=True)
         fetching = asyncio.create_task(self._inputs.prefetch(source, numbers, Effort(LAST_RANK)))
         try:
-            while not (fetching.done() or self._has_jobs()):
+            while not (fetching.done() or upload.has_job or self._runs_long_job()):
                 await asyncio.wait([fetching], timeout=LOOK_S)
             if fetching.done():
                 with contextlib.suppress(KinmulError):  # the job then fetches them
