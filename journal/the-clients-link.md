@@ -38,7 +38,7 @@ The clients of 9961a908 and of this version ran in turn, and every table passed 
 | 350 MB/s | 11.3, 10.1, 10.3 | 219, 246, 243 | 8.0, 7.9, 8.2 | 311, 320, 310 |
 | 2,000 MB/s | 11.3, 10.5, 10.5 | 213, 234, 230 | 6.6, 7.0, 6.4 | 394, 390, 414 |
 
-The client's CPU was 15 to 18 s before, and is 17 to 19. The next limit is near 400 MB/s, at which the client writes 1.2 GB/s. We did not separate the disk from the expanding and hashing of tiles.
+The client's CPU was 15 to 18 s before, and is 17 to 19. On that machine the next limit is near 400 MB/s, at which the client writes 1.2 GB/s. We did not separate the disk from the expanding and hashing of tiles.
 
 ## The link after the job
 
@@ -48,6 +48,19 @@ Twelve workers of eight cores made a table of 30,000² for a client with pyqwest
 - **Early tiles came in rounds of 96.** Each round let its requests run dry. It then waited up to 0.4 s for the job's next report, although it had not used the last. A round now takes up new tiles until a band is whole.
 - **The link stood still for 0.5 to 0.7 s at a time after the job,** while bands were written whose tiles had all come. The requests run only 32 bundles ahead of the writer. Such bands now lie evenly among those that need the link.
 
+We timed those on the idle machine, with a table of 36,000² and a link of 350 MB/s. The draft was offered a third of a done job's tiles, without a whole band, and was then completed. Each figure is one of three runs in turn.
+
+| | the early tiles, MB/s | seconds after them |
+| --- | --- | --- |
+| with pyqwest alone | 229, 243, 256 | 3.86, 3.77, 3.83 |
+| and rounds that go on | 256, 267, 253 | 3.90, 3.73, 3.93 |
+| and bands in an even order | 259, 263, 248 | 3.50, 3.55, 3.78 |
+
+So each gains about 6% of its own phase, which is less than the traces had suggested.
+
+**On the twelve workers, the time after the job did not fall:** 3.8, 4.1 and 5.3 s, on other machines and beside small jobs. The link now has room, and **the writer is the limit.** Nearly all of the table's 3.6 GB is written after the job,
+at 650 to 1,010 MB/s, while the client uses 1.5 to 2.1 of its eight cores and its disk is a fifth to a quarter busy. So the writer's threads wait for one another, and we did not find out where. The clearing of buffers, below, is the first suspect, and was not timed by itself there.
+
 **Considered, and not built.** A fetcher that never waits for the writer would send all that the disk cannot take to waiting files, on that same disk. And the disk cannot begin before a band is whole, except by writing rows of 4 to 8 kB.
 So **a client whose disk falls to 250 MB/s stays bound by it,** from the job's end on.
 
@@ -55,6 +68,7 @@ So **a client whose disk falls to 250 MB/s stays bound by it,** from the job's e
 But on the idle machine the read ran at 394, 390 and 414 MB/s with it, and at 402, 356 and 423 without. It is left out.
 
 **A gateway that is cut off** needed no change. One of four dropped all packets from 7 s on, in a read of 15 s on a link of 80 MB/s. The read ran at 77 and 78 MB/s, against 79.
+With one of eight cut off on the link of 350 MB/s, it ran at 317, 312 and 312 MB/s, against 311, 320 and 319.
 
 ## The upload
 
@@ -65,6 +79,7 @@ No gateway was the cause: their mean times for a request lay between 0.43 and 0.
 One upload stood still for 3 s at all ten gateways. Meanwhile one store node's disk was fully busy at 7 MB/s, and all other machines were nearly idle. Racing a late write under another key did not get past it, and we do not know why.
 
 **Its start.** For a million people, the client took 0.4 s for the labels and 0.8 s to pack the sample IDs. It then sent those for 1.1 s before the first chunk. They now go beside the chunks.
+On our busy machine, the first chunk was stored after 2.7, 1.6 and 2.1 s, against 3.6, 2.9 and 2.8 for 9961a908.
 The packing stays in front, since it refuses IDs that are too long before anything is sent.
 
 **Its end is the coordinator's.** After the last of 31,250 chunks, on our busy machine, the completion took 3.0 s and the submission 0.9 s. The client took 0.2 s.

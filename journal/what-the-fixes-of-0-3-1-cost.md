@@ -20,6 +20,7 @@ The fixes changed how files are read, how markers are matched, and how a table i
 **The last row is 10% slower in the median,** and no runs overlap. A part of that is the [hashing of input files in memory](a-file-that-changes-through-a-map.md). On a second machine, with and without only that,
 the job took 9.07, 8.68 and 8.36 s against 8.72, 8.40 and 8.19, and its sending 2.64, 2.65 and 2.54 s against 2.51, 2.22 and 2.19. So the hashing costs about 0.3 s of the 0.8.
 The rest has no measured cause. It may be noise, since the same code took 8.4 to 9.1 s on that machine. The hashing stays, since without it an upload can be a mixture of two files.
+It has since become cheaper, and [six further runs of each version](the-clients-link.md#one-machine) were level.
 
 The medians of the table of 13,000² are 2 to 9% slower, and there the runs overlap.
 
