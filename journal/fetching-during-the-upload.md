@@ -8,7 +8,7 @@ A command that uploads in order to run a job knows that job's shapes before the 
 1. During an upload of 128 chunks or more, a thread of the client calls `POST /v1/expected-jobs` every 0.2 to 1 s. It gives the job, and the numbers of the chunks that were sent since. Nothing waits for it.
 2. A coordinator plans the job from the shapes and the first chunks' counts, and builds a scheduler like the job's own. That tells which rows each worker will read (`scheduling/foresight.py`). It takes 0.3 s for the million, once.
 3. It looks the chunks' digests up in the ledger, and tells each worker its own. Only a chunk that a gateway has hashed for this upload counts, so a claimed digest opens nothing.
-4. A worker fetches them from their homes, as a job would, but only while it has no job, last on its machine's link, and within its disk cache. It drops them a minute after the last call, unless a job has come for that cohort.
+4. A worker fetches them from their homes, as a job would, but not while it runs a long job, last on its machine's link, and within its disk cache. It drops them a minute after the last call, unless a job has come for that cohort.
 
 The job itself is submitted, planned and placed as before. Tables, `--above` and KING's pairs are announced. The other analyses cannot be planned before their markers are counted. On one machine nothing is fetched, since that would only take cores from the upload.
 
@@ -61,11 +61,17 @@ It took no longer, since the client asks for each stretch's first rows 128 chunk
 **The upload got slower on real machines,** by 5 and 11 s, which our namespaces had not shown, as their caches lay in memory. We first suspected that a worker's recount queued behind its fetching.
 The machines' logs showed otherwise. The system let 2 GB of new cache files pile up, and then kept the disk busy with them for a second. The store node on that disk stalled, and any one of them stops the whole upload.
 A worker now starts to write each file at once while it expects a job. Beside a writer of 117 MB/s on our own disk, that cut the slowest sync from 0.31 and 0.25 s to 0.04.
+The next race had the steady writing. Its upload took 27.8 s against 19.2, with one stall of 2 s left, while the hosts took 11% of the cores against 2%. So it does not show what that change gains.
+
+**Beside small jobs, the first version gained nothing.** It paused while a worker had any job, and a real pool nearly always has one. With a small job every second, the same pairs took 64.6 s announced and 60.8 not, and most rows were still fetched in the job.
+A worker now pauses only for a job that has 5 s or more left. A shorter one's chunks are the cache's newest, so they are evicted last.
+In our namespaces, with pauses of 0.3 s between small jobs, the pairs of 12,000 then took 21.3 and 18.4 s as a job, against 24.7 and 26.7. Their uploads took 20.4 and 19.6 s, against 19.1 and 18.9.
+That is less than without small jobs: most workers still lacked a third to two thirds of their chunks. We did not find why. These were also our first runs in which a request brings several chunks, and a worker waits for all of one call's chunks before it asks for more.
 
 ## What is left
 
 - **Links are not shared by priority with the store.** Between the stalls, those uploads were still a quarter slower, while the store's machines received about 300 MB/s on links of 385. Among twelve workers, each needs some 60% of the upload's bytes. Among 96 it is 26%.
   A worker cannot see the store's traffic, and a fixed limit on its rate would give up what the million needs.
 - **A chunk's two homes keep it** until `policy.erase_within_s`, also if its upload is abandoned, as they did before. So does a worker that restarts within the lease.
-- **A worker that has any job fetches nothing ahead,** so a busy pool gains little.
+- **A worker that runs a long job fetches nothing ahead,** so a busy pool gains little.
 - **Chunks that are not sent are not fetched ahead:** those of a stored cohort, those from before an interruption, and those that are copied from an earlier cohort.
