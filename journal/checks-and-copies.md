@@ -37,7 +37,7 @@ With six racks or more, each member of a group has a rack of its own, and nothin
 | **The owner, before it commits** | One call that every worker knows already, and no more writes to the ledger |
 
 The ledger still decides what "done" means, from the holders that it is told. So a copy that fails costs only time: the segment is committed with two holders, and the job waits for the archive or for the archiver's copy, as before.
-A commit starts no copy after 0.5 s, and gives each 0.5 s and its size at 20 MB/s. Workers that were lately unwell are not asked.
+A commit starts no copy after 0.5 s, and gives each 0.5 s and its size at 20 MB/s. Workers that were lately unwell, or lack room, are not asked. A late copy is released once its segment is archived ([N3100](bugs/N3100-late-copies-fill-a-rack.md)).
 
 **What it costs.** A long list of pairs ends one call and one sync later. A receiver that stalls unnoticed delays a commit by 0.5 to 1 s, or by up to 4 s with the largest segments.
 
@@ -77,7 +77,14 @@ Most of the loss that was left came from nine seconds in which the small rack wa
 Lists of pairs that took 3 to 10 s also still counted as short, since the bound was then a second and forecasts are under half of a busy pool's times. Hence the bound of 0.25 s, and the rule for a spare that lags.
 In the model, with the small rack ten times slower, that rule takes three dense tables from 3.5, 3.2 and 11.8 s to 1.7, 2.4 and 8.5. At four times slower it gains 0 to 6%, and a healthy pool copies at most 1% of its segments. The model charges nothing for a copy.
 
-Two more differences from 0.2.0 remain.
+| a second race, with those two changes and the rest of 0.3.1 | small | medium | large | lookups | geometric mean |
+| --- | --- | --- | --- | --- | --- |
+| 0.2.0 | 0.83, 2.0 | 2.26, 4.3 | 4.56, 20.3 | 1.63, 2.6 | 1.56 |
+| 0.3.1 | 0.67, 2.4 | 2.03, 4.1 | 4.04, 21.6 | 1.21, 2.6 | 1.27 |
+
+That is one run each again, and the hosts took 329 CPU-seconds from the workers of 0.3.1 and 223 from those of 0.2.0. With cold caches the means were 5.66 and 5.99. **So the two versions are level within the noise of their machines.**
+
+Two more differences from 0.2.0 showed in the first race.
 
 - Each worker's event loop took 43 ms a second against 33, apart from its tasks and bytes. The link's queue accounts for four fifths of the loops' further CPU.
 - Middling dense tables have up to four times the tiles, since [the planner no longer counts on parity](the-code-comes-free.md) to pass a stalled task. They were level with 0.2.0 while the pool was quiet, 10 to 30% slower beside the largest job, and up to twice as slow in those nine seconds.

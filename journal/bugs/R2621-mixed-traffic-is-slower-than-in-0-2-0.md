@@ -15,7 +15,7 @@ At three times the usual load and with cold caches, the 600 workers fell minutes
 **Fix.** A long job is checked by the workers that have its rows, and its owner has a segment copied to another rack before it commits it. Bands have their measured price and count for the rank.
 A job's sketches are freed when it ends. [The journal](../checks-and-copies.md) has the options and the figures.
 
-**What is left.** In one race on twelve machines, the largest job then took 20 s against 18 in 0.2.0, and all jobs 15% longer in the geometric mean. Two further changes followed from that race.
+**What is left.** On twelve machines the traffic is now level with 0.2.0: a geometric mean of 1.27 s against 1.56, and a worst job of 21.6 s against 20.3, in one run each. An earlier state of the fix had 1.28 against 1.11.
 It is not known whether any of this explains the 600 workers, on which the two versions have not run in turn.
 
 **Test.** `test_a_small_rack_checks_...` and `test_the_checks_of_a_spare_that_lags_...` in `tests/scheduling/test_racks.py`; the last two of `tests/planning/test_sampled_plans.py`; the last of `tests/worker/test_sketching.py`. Each fails without its fix.

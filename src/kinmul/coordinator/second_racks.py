@@ -9,13 +9,14 @@ import logging
 import random
 import time
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import cache
 
 import msgspec
 
 from kinmul.errors import KinmulError
 from kinmul.ledger.records.archive import Archive
+from kinmul.loops import in_background
 from kinmul.planning.topology import rack_of
 from kinmul.pool.sessions import Pool
 from kinmul.protocol.members import Member
@@ -31,8 +32,14 @@ PATIENCE_S, SLOWEST_BYTES_S = 0.5, 20e6
 log = logging.getLogger(__name__)
 
 
-async def with_copies(pool: Pool, table_id: str, segments: Sequence[VerifiedTile]) -> list[VerifiedTile]:
-    """Returns the segments, with a further holder for each that lay in one rack and was copied in time."""
+async def with_copies(
+    pool: Pool, table_id: str, segments: Sequence[VerifiedTile], may_hold: Callable[[VerifiedTile, str], None]
+) -> list[VerifiedTile]:
+    """Returns the segments, with a further holder for each that lay in one rack and was copied in time.
+
+    A call cannot be taken back, so a late copy is still written. `may_hold` gets the segment and the worker
+    once such a call has ended, since the ledger will not know of that copy.
+    """
     done, last_start = list(segments), time.monotonic() + PATIENCE_S
     turns = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(AT_ONCE))
     takers = cache(lambda holder: _takers(pool, pool.sessions[holder].member, only_well=True))
@@ -41,9 +48,18 @@ async def with_copies(pool: Pool, table_id: str, segments: Sequence[VerifiedTile
         segment = segments[place]
         request = Hold(table_id, segment.digest, segment.size, holder.address)
         async with turns[to.name]:
-            patience_s = PATIENCE_S + segment.size / SLOWEST_BYTES_S
-            if time.monotonic() < last_start and await _copy(pool, request, to, patience_s):
-                done[place] = msgspec.structs.replace(segment, holders=(*segment.holders, to.name))
+            if time.monotonic() >= last_start:
+                return
+            call = asyncio.create_task(_copy(pool, request, to))
+            await asyncio.wait([call], timeout=PATIENCE_S + segment.size / SLOWEST_BYTES_S)
+        if call.done() and call.result():
+            done[place] = msgspec.structs.replace(segment, holders=(*segment.holders, to.name))
+        else:
+            in_background(tell_once_ended(call, segment, to.name))
+
+    async def tell_once_ended(call: asyncio.Task[bool], segment: VerifiedTile, name: str) -> None:
+        await call
+        may_hold(segment, name)
 
     copies = []
     for place, segment in enumerate(segments):
@@ -69,7 +85,7 @@ async def spread(archive: Archive, pool: Pool) -> None:
             request = Hold(tile.table_id, tile.digest, tile.size_bytes, holder.address)
             if others := _takers(pool, holder, only_well=False):
                 to = random.choice(others)
-                if await _copy(pool, request, to, HOLD_S):
+                if await _copy(pool, request, to):
                     await archive.add_holder(tile, to.name)
 
     await asyncio.gather(*(copy_some() for _ in range(AT_ONCE)))
@@ -77,17 +93,17 @@ async def spread(archive: Archive, pool: Pool) -> None:
 
 def _takers(pool: Pool, holder: Member, *, only_well: bool) -> list[Member]:
     """Returns the live workers whose copy would outlast this holder's rack."""
-    unwell = set(pool.health.unwell(time.monotonic()) if only_well else ())
+    cramped = (name for name, each in pool.sessions.items() if each.lacks_room)
+    unwell = {*pool.health.unwell(time.monotonic()), *cramped} if only_well else set()
     live = (each.member for name, each in pool.sessions.items() if each.live and name not in unwell)
     return [each for each in live if rack_of(each) != rack_of(holder) and each.machine != holder.machine]
 
 
-async def _copy(pool: Pool, request: Hold, to: Member, patience_s: float) -> bool:
+async def _copy(pool: Pool, request: Hold, to: Member) -> bool:
     """Returns whether that worker has synced the segment."""
     try:
-        async with asyncio.timeout(patience_s):
-            await pool.engine.call(to.actor, "hold", msgspec.msgpack.encode(request), HOLD_S)
-    except (KinmulError, TimeoutError) as error:
+        await pool.engine.call(to.actor, "hold", msgspec.msgpack.encode(request), HOLD_S)
+    except KinmulError as error:
         log.info("%s has not taken a copy of a segment: %r", to.name, error)
         return False
     return True

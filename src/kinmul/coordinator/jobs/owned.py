@@ -435,7 +435,7 @@ class OwnedJob:
 
     async def _send(self, batch: list[VerifiedTile], progress: JobProgress, *, finished: bool) -> None:
         claim, job = self.claim, self._job
-        batch = await second_racks.with_copies(self._pool, claim.table_id, batch)
+        batch = await second_racks.with_copies(self._pool, claim.table_id, batch, self._note_holders)
         self._verified[: len(batch)] = batch  # in case the ledger is away
         self._stripes_recorded = progress.stripes_done  # it may take effect and not be answered
         await self._ledger.ownership.commit(
@@ -444,10 +444,17 @@ class OwnedJob:
         del self._verified[: len(batch)]
         if progress.workers is not None:
             self._workers_recorded = len(progress.workers)
-        self._on_holders |= {each.tile: (each.digest, each.holders) for each in batch if each.size}
+        for each in batch:
+            self._note_holders(each, *each.holders)
         if job and progress.timeline:
             del job.state.timeline[: len(progress.timeline)]
             self._rows_recorded += len(progress.timeline)
+
+    def _note_holders(self, segment: VerifiedTile, *names: str) -> None:
+        """These workers are told to drop the segment once it is archived."""
+        if segment.size:
+            _, known = self._on_holders.get(segment.tile, ("", ()))
+            self._on_holders[segment.tile] = segment.digest, (*known, *names)
 
     @_step
     def _progress(self, with_timeline: bool) -> JobProgress:
