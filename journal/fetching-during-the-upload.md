@@ -17,7 +17,7 @@ The job itself is submitted, planned and placed as before. Tables, `--above` and
 | How does the job meet the same workers? | Record the placement with the upload. Or have workers report what they hold, and prefer those. Or make placement a function of the shapes. | The last, which is three lines. The hash that places a job was seeded by the larger cohort's digest, and from 128 chunks on it is seeded by its shape. With the digest, the model's job still fetched 63% and 80% of its rows. Seeding by the cohort's ID would lose the warm caches whenever a file is uploaded again. Two large cohorts of one shape now prefer the same workers. |
 | What about the pilot, which can change the plan? | Run it early, or guess. | Guess the share that common variants need. For the million, every share from 8% to 45% gave the same tiles and groups. For 50,000 to 250,000 people, 17% to 25% gave the same. Beyond that the tiles changed but not the groups, so only the half that a squad takes of a region's longer side is then wrong. |
 | Who follows the upload? | A task of a coordinator that polls the ledger, or the client. | The client. No coordinator keeps anything that it cannot work out again, so any of them serves the next call, and the calls end when the client does. |
-| How is an abandoned upload cleared? | A message when it is deleted, or a lease. | A lease, which also covers a killed client, a refused job and a job that is placed elsewhere. |
+| How is an abandoned upload cleared? | A message when it is deleted, or a lease. | A lease, which also covers a killed client, a refused job and a job that is placed elsewhere. It clears only what was fetched ahead; see [what is left](#what-is-left). |
 
 ## What it gains
 
@@ -72,6 +72,6 @@ That is less than without small jobs: most workers still lacked a third to two t
 
 - **Links are not shared by priority with the store.** Between the stalls, those uploads were still a quarter slower, while the store's machines received about 300 MB/s on links of 385. Among twelve workers, each needs some 60% of the upload's bytes. Among 96 it is 26%.
   A worker cannot see the store's traffic, and a fixed limit on its rate would give up what the million needs.
-- **A chunk's two homes keep it** until `policy.erase_within_s`, also if its upload is abandoned, as they did before. So does a worker that restarts within the lease.
+- **A chunk's two homes keep it** until `policy.erase_within_s`, also if its upload is abandoned, as they did before. So does a worker that restarts within the lease, which is only in its memory. A testing model found 126 MB on such a worker 90 s after the client was killed, and nothing fetched ahead on the others.
 - **A worker that runs a long job fetches nothing ahead,** so a busy pool gains little.
 - **Chunks that are not sent are not fetched ahead:** those of a stored cohort, those from before an interruption, and those that are copied from an earlier cohort.

@@ -19,6 +19,8 @@ async def expect_job(asked: models.Expectation, user: Caller, service: Served) -
 
     It promises nothing, and accepts no job. Call it every few seconds, with the chunks that were sent since.
     A minute after the last call, the workers drop what they have fetched, unless a job has used that cohort.
+    A worker that restarted meanwhile keeps it. And as in any upload, a few workers cache each chunk as sent.
+    Those copies go once they have been unused for `policy.erase_within_s`.
     """
     job, herald = asked.job, service.runner.herald
     sides: dict[str, Arriving] = {}
