@@ -37,9 +37,30 @@ With six racks or more, each member of a group has a rack of its own, and nothin
 | **The owner, before it commits** | One call that every worker knows already, and no more writes to the ledger |
 
 The ledger still decides what "done" means, from the holders that it is told. So a copy that fails costs only time: the segment is committed with two holders, and the job waits for the archive or for the archiver's copy, as before.
-A commit starts no copy after 0.5 s, and gives each 0.5 s and its size at 20 MB/s. Workers that were lately unwell, or lack room, are not asked. A late copy is released once its segment is archived ([N3100](bugs/N3100-late-copies-fill-a-rack.md)).
+A commit starts no copy after 0.5 s, and gives each 0.5 s and its size at 20 MB/s. Workers that were lately unwell, or lack room, are not asked.
 
 **What it costs.** A long list of pairs ends one call and one sync later. A receiver that stalls unnoticed delays a commit by 0.5 to 1 s, or by up to 4 s with the largest segments.
+
+## Copies that nobody counts on
+
+At first we overlooked that a copy which comes too late is still written. Such files filled a rack ([N3180](bugs/N3180-late-copies-fill-a-rack.md)).
+
+| option | |
+| --- | --- |
+| The owner remembers each late call, and releases that copy once its segment is archived | Built first. What it remembers dies with it, and an archiver's copies are not covered |
+| Every worker is told of every archived segment | Workers times segments digests, and a paused worker may write its copy after that |
+| A copy is a task of its owner's, who abandons it | The release can overtake the copy, and an archiver has no epoch |
+| A copy expires unless it is confirmed | A lost confirmation would drop a copy that the ledger counts on |
+| **A worker that lacks room asks the owner which to keep** | The sweep exists already for earlier epochs' tiles. It compares the disk with the ledger, so it does not matter how a copy went astray |
+
+The sweep must not drop a copy that is recorded later. These rules prevent that.
+
+- A copy that was written after the worker's report has a higher number than the release names. A restarted worker has a new session, and gets no release that was meant for its former process.
+- The owner lists its own uncommitted segments before it asks the ledger. The ledger answers only the current owner.
+- An archiver copies only for a computed job, for which the ledger answers no owner. If the job is opened again its epoch rises, and the ledger then refuses that archiver's copy.
+
+**What is left.** A job that is computed has no owner, so its stray copies stay until its table is archived, which needs no room on the workers. An archiver of 0.3.0 is not refused as the last point says.
+During an upgrade, its copy could therefore be counted though it was dropped, if the job was opened again and swept within that one call. The segment would be computed again if its other holders were lost.
 
 ## The price of a band
 

@@ -15,7 +15,7 @@ from kinmul.ledger.records.ownership import Claim, JobProgress
 from kinmul.pool.sessions import Pool
 from kinmul.protocol.members import Member
 from kinmul.protocol.tasks import PROTOCOL, Hold
-from kinmul.protocol.tiles import Release, VerifiedTile
+from kinmul.protocol.tiles import VerifiedTile
 from tests.coordinator.test_owned import PLAN
 
 
@@ -35,7 +35,7 @@ def segment(*holders, size=10):
 
 
 async def holders(pool, *segments):
-    return [each.holders for each in await second_racks.with_copies(pool, "job", segments, Mock())]
+    return [each.holders for each in await second_racks.with_copies(pool, "job", segments)]
 
 
 async def test_only_a_segment_with_bytes_in_one_rack_is_copied_and_then_from_its_checker():
@@ -60,13 +60,12 @@ async def test_a_worker_that_has_not_synced_its_copy_is_no_holder(hangs):
     async def hold(*_):
         asked.append(1)
         if hangs:
-            await thawed.wait()
+            await asyncio.Event().wait()
         raise Unavailable("its disk is full")
 
-    asked, pool, thawed = [], workers("a1 a2 b1", hold), asyncio.Event()
+    asked, pool = [], workers("a1 a2 b1", hold)
     assert set(await holders(pool, *100 * [segment("a1", "a2", size=10**6)])) == {("a1", "a2")}
     assert not hangs or len(asked) <= second_racks.AT_ONCE, "the others did not wait for it in turn"
-    thawed.set()
 
 
 async def test_the_ledger_hears_of_the_copy_which_is_made_once_however_often_the_commit_fails():
@@ -79,27 +78,3 @@ async def test_the_ledger_hears_of_the_copy_which_is_made_once_however_often_the
     await owner._send(list(owner._verified), JobProgress(), finished=True)
     assert ledger.ownership.commit.call_args.args[2] == [segment("a1", "a2", "b1")]
     assert hold.await_count == 1 and not owner._verified
-
-
-@pytest.mark.parametrize("archived_first", [False, True])
-async def test_a_late_copy_is_released_once_it_is_written_and_its_segment_is_archived(archived_first):
-    """N3100."""
-
-    async def hold(*_):
-        await written.wait()
-
-    async def released(stored):
-        ledger.archive.stored_among.side_effect = lambda _, held: list(held) * stored
-        await asyncio.sleep(0.01)
-        await owner.release_archived()
-        return pool.sessions["b1"].releases
-
-    pool, ledger, written = workers("a1 a2 b1", hold), AsyncMock(), asyncio.Event()
-    owner = OwnedJob(claim := Claim("job", "ada", 1, PLAN, 0, {}), pool, ledger, Watchdog())
-    await owner._send([segment("a1", "a2")], JobProgress(), finished=False)
-    assert ledger.ownership.commit.call_args.args[2] == [segment("a1", "a2")]
-    assert not await released(archived_first)
-    written.set()
-    assert archived_first or not await released(False), "an equal segment may count on that file"
-    release = Release(claim.table_id, ("digest",), epoch=1)
-    assert await released(True) == pool.sessions["a1"].releases == [release]

@@ -182,7 +182,7 @@ async def test_an_upload_is_noticed_while_it_is_under_way(desk: Desk, ledger: Le
 async def test_a_new_owner_releases_the_tiles_that_it_has_told_their_holders_to_keep(
     desk: Desk, ledger: Ledger
 ):
-    job, holder = await desk.job(), Mock(releases=[])
+    job, holder = await desk.job(), Mock(releases=[], holdings=())
     holder.member.name, [claim] = "maker", await desk.claim()
     await ledger.ownership.commit(job.id, claim.epoch, TILES[:1], JobProgress(), finished=False)
     owner = OwnedJob(claim, Mock(sessions={"maker": holder}), ledger, Watchdog())

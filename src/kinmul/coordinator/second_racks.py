@@ -2,6 +2,7 @@
 
 A job's owner does so before it commits the segment. If that fails, the job waits for the archive, and an
 archiver that gets nowhere tries again. So a job ends also while the store is away.
+A copy that comes too late is still written, and `OwnedJob.release_leftovers` clears it away.
 """
 
 import asyncio
@@ -9,14 +10,13 @@ import logging
 import random
 import time
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from functools import cache
 
 import msgspec
 
 from kinmul.errors import KinmulError
 from kinmul.ledger.records.archive import Archive
-from kinmul.loops import in_background
 from kinmul.planning.topology import rack_of
 from kinmul.pool.sessions import Pool
 from kinmul.protocol.members import Member
@@ -32,14 +32,8 @@ PATIENCE_S, SLOWEST_BYTES_S = 0.5, 20e6
 log = logging.getLogger(__name__)
 
 
-async def with_copies(
-    pool: Pool, table_id: str, segments: Sequence[VerifiedTile], may_hold: Callable[[VerifiedTile, str], None]
-) -> list[VerifiedTile]:
-    """Returns the segments, with a further holder for each that lay in one rack and was copied in time.
-
-    A call cannot be taken back, so a late copy is still written. `may_hold` gets the segment and the worker
-    once such a call has ended, since the ledger will not know of that copy.
-    """
+async def with_copies(pool: Pool, table_id: str, segments: Sequence[VerifiedTile]) -> list[VerifiedTile]:
+    """Returns the segments, with a further holder for each that lay in one rack and was copied in time."""
     done, last_start = list(segments), time.monotonic() + PATIENCE_S
     turns = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(AT_ONCE))
     takers = cache(lambda holder: _takers(pool, pool.sessions[holder].member, only_well=True))
@@ -48,18 +42,9 @@ async def with_copies(
         segment = segments[place]
         request = Hold(table_id, segment.digest, segment.size, holder.address)
         async with turns[to.name]:
-            if time.monotonic() >= last_start:
-                return
-            call = asyncio.create_task(_copy(pool, request, to))
-            await asyncio.wait([call], timeout=PATIENCE_S + segment.size / SLOWEST_BYTES_S)
-        if call.done() and call.result():
-            done[place] = msgspec.structs.replace(segment, holders=(*segment.holders, to.name))
-        else:
-            in_background(tell_once_ended(call, segment, to.name))
-
-    async def tell_once_ended(call: asyncio.Task[bool], segment: VerifiedTile, name: str) -> None:
-        await call
-        may_hold(segment, name)
+            patience_s = PATIENCE_S + segment.size / SLOWEST_BYTES_S
+            if time.monotonic() < last_start and await _copy(pool, request, to, patience_s):
+                done[place] = msgspec.structs.replace(segment, holders=(*segment.holders, to.name))
 
     copies = []
     for place, segment in enumerate(segments):
@@ -85,7 +70,7 @@ async def spread(archive: Archive, pool: Pool) -> None:
             request = Hold(tile.table_id, tile.digest, tile.size_bytes, holder.address)
             if others := _takers(pool, holder, only_well=False):
                 to = random.choice(others)
-                if await _copy(pool, request, to):
+                if await _copy(pool, request, to, HOLD_S):
                     await archive.add_holder(tile, to.name)
 
     await asyncio.gather(*(copy_some() for _ in range(AT_ONCE)))
@@ -99,11 +84,12 @@ def _takers(pool: Pool, holder: Member, *, only_well: bool) -> list[Member]:
     return [each for each in live if rack_of(each) != rack_of(holder) and each.machine != holder.machine]
 
 
-async def _copy(pool: Pool, request: Hold, to: Member) -> bool:
+async def _copy(pool: Pool, request: Hold, to: Member, patience_s: float) -> bool:
     """Returns whether that worker has synced the segment."""
     try:
-        await pool.engine.call(to.actor, "hold", msgspec.msgpack.encode(request), HOLD_S)
-    except KinmulError as error:
+        async with asyncio.timeout(patience_s):
+            await pool.engine.call(to.actor, "hold", msgspec.msgpack.encode(request), HOLD_S)
+    except (KinmulError, TimeoutError) as error:
         log.info("%s has not taken a copy of a segment: %r", to.name, error)
         return False
     return True

@@ -22,7 +22,9 @@ class Holding(msgspec.Struct, frozen=True):
 
     job: str
     newest: int
-    epoch: int = 0  # at most the lowest that wrote one of them, and 0 if one is from before a restart
+    # At most the lowest that wrote one of them. It is 0 if one is from before a restart, or if one is a copy
+    # from another rack and the worker lacks room. The job's owner then says which to `keep`.
+    epoch: int = 0
 
 
 class Release(msgspec.Struct, frozen=True):
@@ -31,7 +33,8 @@ class Release(msgspec.Struct, frozen=True):
     Tiles of a repair that began after the ledger was asked have a higher number and `epoch`, and stay.
     An owner also names the `tasks` of its `epoch` that it has abandoned. Their tiles go unless another task
     wrote the same bytes. With `keep`, it abandons all that earlier epochs or an earlier process wrote, except
-    those digests.
+    those digests. So it does with copies from another rack, but only up to a number that the worker had
+    reported before `keep` was drawn up.
     """
 
     job: str
@@ -40,6 +43,7 @@ class Release(msgspec.Struct, frozen=True):
     epoch: int = 0
     tasks: tuple[int, ...] = ()
     keep: tuple[str, ...] | None = None
+    copies_up_to: int = 0
 
 
 class Copy(msgspec.Struct, frozen=True):

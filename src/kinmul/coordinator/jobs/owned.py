@@ -229,19 +229,23 @@ class OwnedJob:
     async def release_leftovers(self, sessions: list[WorkerSession]) -> None:
         """Has these workers drop the tiles that no owner will ever commit, and that would fill their room.
 
-        They are those of earlier epochs, and of a worker's earlier process. The uncommitted tiles are noted
-        before the ledger is asked, so that one which is committed meanwhile is not missed.
+        They are those of earlier epochs and of a worker's earlier process, and copies from another rack that
+        the ledger was not told of. What the workers have reported and the uncommitted tiles are noted before
+        the ledger is asked, so that one which is copied or committed meanwhile is not missed.
         """
         if not self._knows_earlier:  # the workers will keep these, and not report them again
             self._on_holders = await self._ledger.archive.on_holders(self.claim.job_id) | self._on_holders
             self._knows_earlier = True
         claim, uncommitted = self.claim, {tile.digest for tile in self._verified}
         names = [session.member.name for session in sessions]
-        held = await self._ledger.archive.digests_held(claim.job_id, claim.epoch, names)
-        for name, session in zip(names, sessions, strict=True):
+        reported = [max((each.newest for each in session.holdings), default=0) for session in sessions]
+        held = await self._ledger.archive.digests_held(claim.job_id, claim.epoch, names, claim.owner)
+        for name, session, newest in zip(names, sessions, reported, strict=True):
             if name in held:
                 keep = (*uncommitted, *held[name])
-                session.releases.append(Release(claim.table_id, epoch=claim.epoch, keep=keep))
+                session.releases.append(
+                    Release(claim.table_id, epoch=claim.epoch, keep=keep, copies_up_to=newest)
+                )
                 self._pool.send(name)
 
     async def release_archived(self) -> None:
@@ -435,7 +439,7 @@ class OwnedJob:
 
     async def _send(self, batch: list[VerifiedTile], progress: JobProgress, *, finished: bool) -> None:
         claim, job = self.claim, self._job
-        batch = await second_racks.with_copies(self._pool, claim.table_id, batch, self._note_holders)
+        batch = await second_racks.with_copies(self._pool, claim.table_id, batch)
         self._verified[: len(batch)] = batch  # in case the ledger is away
         self._stripes_recorded = progress.stripes_done  # it may take effect and not be answered
         await self._ledger.ownership.commit(
@@ -444,17 +448,10 @@ class OwnedJob:
         del self._verified[: len(batch)]
         if progress.workers is not None:
             self._workers_recorded = len(progress.workers)
-        for each in batch:
-            self._note_holders(each, *each.holders)
+        self._on_holders |= {each.tile: (each.digest, each.holders) for each in batch if each.size}
         if job and progress.timeline:
             del job.state.timeline[: len(progress.timeline)]
             self._rows_recorded += len(progress.timeline)
-
-    def _note_holders(self, segment: VerifiedTile, *names: str) -> None:
-        """These workers are told to drop the segment once it is archived."""
-        if segment.size:
-            _, known = self._on_holders.get(segment.tile, ("", ()))
-            self._on_holders[segment.tile] = segment.digest, (*known, *names)
 
     @_step
     def _progress(self, with_timeline: bool) -> JobProgress:

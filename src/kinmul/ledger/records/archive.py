@@ -36,6 +36,7 @@ class UnarchivedTile(msgspec.Struct, frozen=True):
     pack: str | None = None  # once it is stored with others: their object's digest, and its place in that
     start: int = 0
     awaited: bool = False  # its job is not done without a copy in the store, or in another rack
+    job_epoch: int = 0  # when it was found to lie in one rack
 
 
 class LateSegment(msgspec.Struct, frozen=True):
@@ -182,14 +183,17 @@ SELECT {LEDGER_NAME} AS ledger
 
 # A job that the store has refused is not done by any copy.
 _IN_ONE_RACK = f"""
-SELECT id || attempt AS table_id, tile, found.epoch, digest, size_bytes, holders, {LEDGER_NAME} AS ledger
+SELECT id || attempt AS table_id, tile, found.epoch, digest, size_bytes, holders, {LEDGER_NAME} AS ledger,
+    jobs.epoch AS job_epoch
 FROM (SELECT * FROM jobs WHERE state = 'running' AND computed AND no_room IS NULL OFFSET 0) AS jobs, LATERAL (
     SELECT * FROM unarchived_segments WHERE job_id = jobs.id AND awaited AND holders && %(live)s::text[]
     LIMIT {FEWEST_OF_A_TABLE}) AS found
 LIMIT {TABLES_AT_ONCE}
 """
+# If the job has had an owner since the copy was asked for, that one may have had it dropped as a leftover.
 _SAME_SEGMENT = f"""job_id = %(id)s AND tile = %(tile)s AND epoch = %(epoch)s AND digest = %(digest)s
-    AND awaited AND %(ledger)s = {LEDGER_NAME}"""
+    AND awaited AND %(ledger)s = {LEDGER_NAME}
+    AND %(job_epoch)s = (SELECT epoch FROM jobs WHERE id = %(id)s)"""
 _ADD_HOLDER = f"""
 {LOCK_JOB}
 UPDATE unarchived_segments SET holders = array_append(array_remove(holders, %(name)s), %(name)s)
@@ -252,8 +256,8 @@ class Archive:
 
     async def add_holder(self, tile: UnarchivedTile, name: str) -> None:
         """That worker has synced a copy. A job that waited only for one in its rack is then done."""
-        values = {"id": job_of(tile.table_id), "tile": tile.tile, "epoch": tile.epoch, "digest": tile.digest}
-        await self._database.run(_ADD_HOLDER, values | {"ledger": tile.ledger, "name": name})
+        values = msgspec.structs.asdict(tile) | {"id": job_of(tile.table_id), "name": name}
+        await self._database.run(_ADD_HOLDER, values)
 
     async def refused(self, table_id: str, reason: str) -> None:
         """The store is full. The tiles stay on the workers, and no job starts or ends until it takes them."""
@@ -269,14 +273,21 @@ class Archive:
         rows = await self._database.run(sql, {"ids": list(map(job_of, table_ids))})
         return {row["name"] for row in rows}.intersection(table_ids)
 
-    async def digests_held(self, job_id: str, epoch: int, holders: Collection[str]) -> dict[str, list[str]]:
-        """The unarchived tiles that each of these workers must keep. Empty if the job has another epoch."""
+    async def digests_held(
+        self, job_id: str, epoch: int, holders: Collection[str], owner: str | None = None
+    ) -> dict[str, list[str]]:
+        """The unarchived tiles that each of these workers must keep.
+
+        Empty if others may be about to add holders: another owner or, once the job is computed, an archiver.
+        """
         sql = """SELECT holder, array_agg(DISTINCT digest) FILTER (WHERE digest IS NOT NULL) AS digests
             FROM (SELECT unnest(holders) AS holder, digest FROM unarchived_segments WHERE job_id = %(id)s
                 UNION ALL SELECT unnest(%(holders)s::text[]), NULL) AS held
-            WHERE EXISTS (SELECT FROM jobs WHERE id = %(id)s AND epoch = %(epoch)s)
+            WHERE EXISTS (SELECT FROM jobs WHERE id = %(id)s AND epoch = %(epoch)s AND NOT computed
+                AND owner = coalesce(%(owner)s, owner))
             GROUP BY holder HAVING bool_or(digest IS NULL)"""
-        rows = await self._database.run(sql, {"id": job_id, "epoch": epoch, "holders": list(holders)})
+        values = {"id": job_id, "epoch": epoch, "owner": owner, "holders": list(holders)}
+        rows = await self._database.run(sql, values)
         return {row["holder"]: row["digests"] or [] for row in rows}
 
     async def on_holders(self, job_id: str) -> dict[int, tuple[str, Sequence[str]]]:

@@ -29,10 +29,7 @@ _DRAFT = "draft"
 Writer = tuple[int, int]  # a task's epoch and id
 UNKNOWN: Writer = 0, 0  # as after a restart. Epochs begin at 1, so no abandoned task is this one
 _KEPT = -1  # in place of a task, for an earlier tile that an epoch's owner wants kept
-COPIED: Writer = (
-    1 << 62,
-    _KEPT,
-)  # from another holder. No owner abandons it, since its epoch is later than any
+COPIED: Writer = 1 << 62, _KEPT  # from another rack. Later than any epoch, so see `Release.copies_up_to`
 
 
 class _File(NamedTuple):
@@ -208,7 +205,12 @@ class TileFiles:
         ]
 
     def holdings(self) -> tuple[Holding, ...]:
-        return tuple(Holding(job, newest, self._earliest[job]) for job, newest in self._newest.items())
+        return tuple(Holding(job, newest, self._epoch_of(job)) for job, newest in self._newest.items())
+
+    def _epoch_of(self, job: str) -> int:
+        """A copy may have come too late for its commit, or lost its owner. Only the ledger can tell."""
+        in_doubt = self.lacks_room and any(COPIED in file.writers for file in self._jobs[job].values())
+        return 0 if in_doubt else self._earliest[job]
 
     def release(self, release: Release) -> None:
         files = self._jobs.get(release.job, {})
@@ -221,14 +223,16 @@ class TileFiles:
         if release.tasks:
             self._abandon(release.job, {(release.epoch, task) for task in release.tasks})
         if release.keep is not None:
-            self._abandon_earlier(release.job, release.epoch, set(release.keep))
+            self._abandon_earlier(release.job, release.epoch, set(release.keep), release.copies_up_to)
 
-    def _abandon_earlier(self, job: str, epoch: int, keep: set[str]) -> None:
+    def _abandon_earlier(self, job: str, epoch: int, keep: set[str], copies_up_to: int) -> None:
         files = self._jobs.get(job, {})
         for digest, file in list(files.items()):
             later = {writer for writer in file.writers if writer[0] >= epoch}
             if later != file.writers and digest in keep:
                 later.add((epoch, _KEPT))
+            if file.number <= copies_up_to and digest not in keep:
+                later.discard(COPIED)
             files[digest] = file._replace(writers=frozenset(later))
             self._remove_if_abandoned(job, digest)
         if job in self._jobs:
