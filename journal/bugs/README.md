@@ -19,7 +19,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
-| N3100 | [Copies to another rack that come late are never released, and fill that rack's room for tiles](N3100-late-copies-fill-a-rack.md) | a testing model |
+| N3180 | [Copies to another rack that come late are never released, and fill that rack's room for tiles](N3180-late-copies-fill-a-rack.md) | a testing model |
 | N3111 | [an overloaded pool repeats work that is merely queued](N3111-queued-work-is-repeated.md) | a testing model |
 | N3110 | [small jobs wait behind all earlier ones in an overloaded pool](N3110-small-jobs-queue-under-overload.md) | a testing model |
 | N3170 | [the API reference lacks the options that functions share](N3170-the-reference-lacks-shared-options.md) | a testing model |
