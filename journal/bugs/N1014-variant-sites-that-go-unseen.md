@@ -12,3 +12,5 @@ that nobody in it has. A large cohort is counted in growing parts, for as long a
 **Cost.** If the markers differ, `--align` counts the first 500 samples of a larger cohort. Jobs without `--align`, or with the same markers, count nothing.
 
 **Test.** The first four in `tests/genotypes/test_hidden_variant_sites.py`.
+
+**Since 0.3.0** [absent sites are declared](../absent-sites-are-declared.md), and that test is gone. `tests/genotypes/test_paired_kinds.py` pairs every kind of file with every other.

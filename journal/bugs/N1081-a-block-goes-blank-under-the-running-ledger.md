@@ -1,6 +1,6 @@
 # N1081: If the ledger has outgrown its memory, a block that goes blank is noticed only after some minutes
 
-Status: fixed. Found by a testing model.
+Status: fixed, apart from the seconds of a start and an installation without a C compiler. Found by a testing model.
 
 **How it showed.** With PostgreSQL alone: a block that it did not have in memory was zeroed, and its rows were gone without an error.
 

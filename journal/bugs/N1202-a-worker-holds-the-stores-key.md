@@ -1,6 +1,6 @@
 # N1202: Whoever takes over a worker can read and delete the whole store, and run code on the other workers
 
-Status: fixed. What Ray allows is a stated limit. Found by a reviewing model.
+Status: fixed. What Ray allows is an accepted limit, [R3292](R3292-two-faulty-machines-pass-the-check.md). Found by a reviewing model.
 
 **How it showed.** The key in `cluster.pool.toml` deleted another user's object.
 

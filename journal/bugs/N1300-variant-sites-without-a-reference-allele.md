@@ -11,3 +11,5 @@ Status: fixed. Found by a testing model.
 **Cost.** PLINK 1's file of an F1 hybrid, or of a trio at very common markers alone, looks the same, and needs `--absent missing`.
 
 **Test.** `test_variant_sites_show_although_both_files_count_the_rarer_allele` and `test_a_frame_of_variant_sites_is_refused` in `tests/genotypes/test_hidden_variant_sites.py`.
+
+**Since 0.3.0** [absent sites are declared](../absent-sites-are-declared.md), and that test is gone. `tests/genotypes/test_paired_kinds.py` pairs every kind of file with every other.

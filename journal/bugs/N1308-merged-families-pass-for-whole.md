@@ -11,3 +11,5 @@ Status: fixed. Found by a testing model.
 **Cost.** A VCF, or another file of up to 500 samples, is passed over once more if it has missing calls.
 
 **Test.** `test_families_whose_joint_files_were_merged_are_refused_or_filled` in `tests/genotypes/test_hidden_variant_sites.py`.
+
+**Since 0.3.0** [absent sites are declared](../absent-sites-are-declared.md), and that test is gone. `tests/genotypes/test_paired_kinds.py` pairs every kind of file with every other.

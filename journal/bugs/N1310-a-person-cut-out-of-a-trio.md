@@ -9,3 +9,5 @@ Status: fixed. Found by a testing model.
 **Fix.** A few people's VCF also counts as cut out if they have over 35% of the shared variants that are rare in the other cohort. It must still lack that cohort's rare sites above all. N1311 has what is left.
 
 **Test.** `test_a_person_who_was_cut_out_of_a_trios_file_is_refused_or_filled` in `tests/genotypes/test_hidden_variant_sites.py`. It fails on the source before the fix.
+
+**Since 0.3.0** [absent sites are declared](../absent-sites-are-declared.md), and that test is gone. `tests/genotypes/test_paired_kinds.py` pairs every kind of file with every other.

@@ -12,3 +12,5 @@ and otherwise names a remedy for each meaning. [The design](../absent-sites.md#p
 **Cost.** A few typed people whose markers were filtered by frequency may need `--absent missing`, above all beside another ancestry or another such file.
 
 **Test.** `test_so_is_one_of_more_founders_or_beside_fewer_people` and the next in `tests/genotypes/test_hidden_variant_sites.py`.
+
+**Since 0.3.0** [absent sites are declared](../absent-sites-are-declared.md), and that test is gone. `tests/genotypes/test_paired_kinds.py` pairs every kind of file with every other.

@@ -11,3 +11,5 @@ Status: fixed. Found by a testing model.
 **Cost.** A light filter's traces were no longer found. N1605 has replaced the factor of three.
 
 **Test.** `test_inbred_lines_are_not_taken_for_a_filtered_panel` in `tests/genotypes/test_hidden_variant_sites.py`. It fails on the source before the fix.
+
+**Since 0.3.0** [absent sites are declared](../absent-sites-are-declared.md), and that test is gone. `tests/genotypes/test_paired_kinds.py` pairs every kind of file with every other.

@@ -11,3 +11,5 @@ Status: fixed. Found by a testing model.
 **Cost.** If it was filtered by its own frequencies, it may still need `--absent missing`, as smaller ones do.
 
 **Test.** `test_a_chip_of_crossbreds_that_lacks_markers_at_random_passes` in `tests/genotypes/test_hidden_variant_sites.py`. It fails on the source before the fix.
+
+**Since 0.3.0** [absent sites are declared](../absent-sites-are-declared.md), and that test is gone. `tests/genotypes/test_paired_kinds.py` pairs every kind of file with every other.

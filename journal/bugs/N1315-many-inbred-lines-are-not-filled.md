@@ -11,3 +11,5 @@ Status: fixed. Found by a testing model.
 **Cost.** A chip of up to about 60 lines that lacks its monomorphic markers needs `--absent missing` or `--extract`, as one of people does. N1605 says which filters are not found.
 
 **Test.** `test_a_joint_file_of_inbred_lines_is_refused_or_filled_and_a_chip_is_not` and the next in `tests/genotypes/test_hidden_variant_sites.py`.
+
+**Since 0.3.0** [absent sites are declared](../absent-sites-are-declared.md), and that test is gone. `tests/genotypes/test_paired_kinds.py` pairs every kind of file with every other.

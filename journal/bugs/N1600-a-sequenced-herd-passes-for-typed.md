@@ -9,3 +9,5 @@ Status: fixed. Found by a testing model.
 **Fix.** Only the sites that the file does not list count. The other cohort must also lose at least half as large a share of its 1/1 calls there as of its 0/1 calls, as it does by chance.
 
 **Test.** `test_a_large_familys_bed_is_no_typed_herd_beside_another_familys_variant_sites` in `tests/genotypes/test_hidden_variant_sites.py`.
+
+**Since 0.3.0** [absent sites are declared](../absent-sites-are-declared.md), and that test is gone. `tests/genotypes/test_paired_kinds.py` pairs every kind of file with every other.

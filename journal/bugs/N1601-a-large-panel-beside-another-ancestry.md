@@ -11,3 +11,5 @@ Status: fixed. Found by a testing model.
 **Cost.** `--align` counts up to 2,048 samples of each cohort if their markers differ, and all of one if those suggest a loss. It also lists the absent markers, so aligning 600 samples with 600 at 300,000 markers, of which each lacks a tenth, took 4.7 s of processor time for 1.0.
 
 **Test.** `test_a_large_joint_file_is_refused_or_filled_beside_another_ancestry` in `tests/genotypes/test_hidden_variant_sites.py`.
+
+**Since 0.3.0** [absent sites are declared](../absent-sites-are-declared.md), and that test is gone. `tests/genotypes/test_paired_kinds.py` pairs every kind of file with every other.

@@ -9,3 +9,5 @@ Status: fixed. Found by a testing model.
 **Fix.** They are masked there, as in the other count of such rows (`file_counts.py`). No genotype was affected.
 
 **Test.** `test_keep_hides_no_files_kind_whatever_fills_its_last_byte` in `tests/genotypes/test_hidden_variant_sites.py`.
+
+**Since 0.3.0** [absent sites are declared](../absent-sites-are-declared.md), and that test is gone. `tests/genotypes/test_paired_kinds.py` pairs every kind of file with every other.

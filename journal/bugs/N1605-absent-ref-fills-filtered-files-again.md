@@ -1,6 +1,6 @@
 # N1605: `--absent ref` fills the filtered sites of a joint VCF of 8 to 25 people again
 
-Status: fixed. Found by a testing model.
+Status: its fix was withdrawn, and it is now a part of [N1609](N1609-some-filters-leave-no-trace.md). Found by a testing model.
 
 **How it showed.** With 5% of the sites removed, a grandchild's 0.123 became 0.067. After `plink2 --mac 1` she was unrelated.
 
@@ -14,3 +14,5 @@ Files of 8, 25 and 60 samples were tried beside 1, 8 and 100, in 17 kinds of pop
 **Cost.** A removal of up to 5% is often not found beside another continent's people, in a file of a few founders, or beside a single inbred line. `--absent ref` then fills those sites, as it was told to.
 
 **Test.** `test_nor_do_those_that_a_light_filter_took_from_a_few_people` in `tests/genotypes/test_hidden_variant_sites.py`.
+
+**Since 0.3.0** [the word `ref` is obeyed](../absent-sites-are-declared.md). The refusal and its test are gone.

@@ -1,6 +1,6 @@
 # N1626: Default PC-Relate can take a few admixed strangers for relatives
 
-Status: a stated limit. Found by a testing model.
+Status: open. No fix is possible without the lengths of shared segments, which were not tried. Found by a testing model.
 
 **How it showed.** In simulated cohorts of 600 to 1,500, three to eight half-African people got no component, and strangers among them reached 0.09.
 
@@ -11,4 +11,5 @@ and no search can find their ancestry. KING also agrees with the false kinship, 
 **The limit.** [The manual](../../docs/pc-relate.md#what-to-expect) says which ancestries PC-Relate removes, and names this case. The remedy is to add people of the absent population.
 [What PC-Relate takes for ancestry](../what-pc-relate-takes-for-ancestry.md) has the rates.
 
-**Test.** `test_a_few_hybrids_are_strangers_once_both_of_their_populations_train` in `tests/pc_relate/test_arithmetic.py` shows the remedy.
+**Test.** `test_a_few_hybrids_are_strangers_once_both_of_their_populations_train` in `tests/pc_relate/test_arithmetic.py` shows the remedy. The expected failure is
+`test_hybrids_whose_other_population_is_absent_have_no_kinship` in `tests/open_bugs/test_silent_errors.py`.

@@ -1,6 +1,6 @@
 # N1662: An old ledger can answer if a witness went back with it and two others are away
 
-Status: fixed for one witness; more are a stated limit. Found by a testing model.
+Status: open, as an accepted limit, for two or more old witnesses. It is fixed for one. Found by a testing model.
 
 **How it showed.** This is what [N1170](N1170-emptied-witnesses-outvote-the-others.md) left. It took all of these, and a ledger that is not the replicated one:
 
@@ -19,5 +19,6 @@ that start. `docs/promises.md` states it as a limit.
 
 **Test.** `tests/integrity/test_quorums.py` tries every layout, every set that is told, every old disk and every set that is heard, and its last test shows the limit.
 `test_every_order.py` lets one witness go back in any history. `test_a_witness_that_went_back_with_the_ledger_cannot_hide_a_change` in `tests/ops/test_wrong_disks.py` uses real nodes.
+The expected failure is in `tests/open_bugs/test_several_old_disks.py`.
 
 **Cost.** While the store is away or full, a change needs one more witness. Losing one of two racks then stops changes.

@@ -11,3 +11,5 @@ Status: fixed. Found by a testing model.
 **Cost.** A joint file of a few hundred may also lack over 1% of its own ancestry's variants, and an append to it then needs `--absent missing`. Cohorts that grew in this way before are not recognised, so the changelog has them uploaded again.
 
 **Test.** `test_only_its_own_ancestry_joins_a_large_joint_file_unasked` in `tests/genotypes/test_hidden_variant_sites.py`, which fails without the fix.
+
+**Since 0.3.0** [absent sites are declared](../absent-sites-are-declared.md), and that test is gone. `tests/genotypes/test_paired_kinds.py` pairs every kind of file with every other.

@@ -6,6 +6,6 @@ Status: fixed. Found by a testing model.
 
 **Cause.** A pair's terms are averaged over its own markers, and divided by the mean variance of all. That is the documented formula.
 
-**Fix.** The numbers stay. A warning names the samples whose markers' mean variance [chance cannot explain](../undefined-and-rescaled-entries.md), with the factor and what to do. It judges each sample's markers, and not the overlap of two chips.
+**The first change was no fix.** The numbers stayed. A warning names the samples whose markers' mean variance [chance cannot explain](../undefined-and-rescaled-entries.md), with the factor and what to do. It judges each sample's markers, and not the overlap of two chips.
 
-**Since then,** [the formula has changed](N2855-vanraden-inflates-pairs-across-two-chips.md), and the warning and its tests are gone.
+**Fix.** [The formula has changed](N2855-vanraden-inflates-pairs-across-two-chips.md), and that file names the tests. The warning and its tests are gone.

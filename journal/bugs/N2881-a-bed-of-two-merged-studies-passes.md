@@ -1,6 +1,6 @@
 # N2881: A `.bed` from a merge of two large studies passes without `--absent merged`
 
-Status: fixed, with a stated limit. It is what the fix of N2807 left.
+Status: fixed, apart from what is now in [N3290](N3290-what-an-input-cannot-show.md). It is what the fix of N2807 left.
 
 **How it showed.** Two joint files of 260 people each list only their variant sites, and are merged and converted to a `.bed`. With `--missing pairwise` it was accepted, and 1.2% of its calls, all 0/0, were read as missing.
 

@@ -1,6 +1,6 @@
 # N740: PC-Relate takes strangers of a rare ancestry for siblings
 
-Status: fixed. Found by a testing model.
+Status: open. It was fixed, and came back for two such people. Found by a testing model.
 
 **How it showed.** Two people from another continent, among 500, got a kinship of 0.30. Four populations of ten got 45 false pairs. There was no note.
 
@@ -13,3 +13,6 @@ Status: fixed. Found by a testing model.
 **Cost.** The job needs protocol 19.
 
 **Test.** `test_an_ancestry_that_few_share_makes_no_relatives` and the next in `tests/pc_relate/test_arithmetic.py`, and `test_kinships_that_a_rare_ancestry_distorts_are_named` in `tests/pc_relate/test_job.py`.
+
+**What is open.** The two still get a kinship of about 0.3. So `--unrelated` leaves one of them out, and a matrix keeps the entry, with a warning. Another search for components was decided against.
+The expected failure is `test_two_strangers_from_abroad_have_no_kinship` in `tests/open_bugs/test_silent_errors.py`.

@@ -7,6 +7,16 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
+| R3292 | [Two faulty machines, or whoever takes over a worker, can get a wrong result accepted](R3292-two-faulty-machines-pass-the-check.md) | reading |
+| N3291 | [What another program changes in a download's draft gets the final name](N3291-a-changed-draft-gets-the-final-name.md) | a reviewing model |
+| N3290 | [An input that is wrong in a way that its bytes cannot show gives a wrong answer](N3290-what-an-input-cannot-show.md) | a reviewing model |
+| N1626 | [Default PC-Relate can take a few admixed strangers for relatives](N1626-a-few-admixed-people-get-no-component.md) | a testing model |
+| N1609 | [`--absent ref` fills the sites that a filter removed from one person's VCF, or a light one from a few people's, and kinship is too low](N1609-some-filters-leave-no-trace.md) | a testing model |
+| N1662 | [An old ledger can answer if a witness went back with it and two others are away](N1662-a-witness-goes-back-with-the-ledger.md) | a testing model |
+| N1663 | [A read's audit entry can be lost unnoticed if the store and most witnesses were away](N1663-a-read-without-any-witness.md) | a reviewing model |
+| N740 | [PC-Relate takes strangers of a rare ancestry for siblings](N740-pc-relate-makes-strangers-siblings.md) | a testing model |
+| N1166 | [Ledger, store and witnesses that all go back to one moment answer as if current](N1166-all-disks-go-back-together.md) | a reviewing model |
+| N1971 | [PC-Relate lists the strangers of a small ancestry in a large cohort as relatives](N1971-twenty-samples-are-too-few-in-a-large-cohort.md) | a testing model |
 | R2923 | [Under very heavy traffic, a search for blank blocks takes minutes](R2923-a-search-for-blanks-is-slow-under-traffic.md) | the suite |
 | R3072 | [A PCA may fail on a disk that is full only for a while, and its shares may fill a disk](R3072-a-pca-and-full-disks.md) | a reviewing model |
 | R2884 | [A coordinator's memory has no bound for all users together](R2884-no-bound-on-all-users-memory.md) | reading |
@@ -178,7 +188,6 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1940 | [A reader waits if both holders of a segment are frozen or slow](N1940-a-reader-waits-for-two-holders.md) | a testing model |
 | N1621 | [PC-Relate can distort the kinships of a few better typed people if a cohort's arrays share under 1,600 common markers](N1621-arrays-that-share-few-markers.md) | simulation |
 | N1625 | [Default PC-Relate can find components of noise in a minority that is both very diverse and inbred](N1625-a-diverse-and-inbred-minority.md) | a testing model |
-| N1626 | [Default PC-Relate can take a few admixed strangers for relatives](N1626-a-few-admixed-people-get-no-component.md) | a testing model |
 | N2030 | [`--absent merged` is ignored for one person who was cut out of a merged file](N2030-merged-is-ignored-for-one-person.md) | a testing model |
 | N2031 | [`verify` refuses the words of the command that made the result](N2031-verify-refuses-the-commands-own-words.md) | a testing model |
 | N2032 | [A `ref` cohort that was stored or filtered with `--chr` cannot be aligned](N2032-a-stored-chromosome-is-not-filled.md) | a testing model |
@@ -189,9 +198,6 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1802 | [`cohorts append --align` does not say what it lost, nor a filter that it dropped a whole batch](N1802-an-append-hides-what-it-lost.md) | a testing model |
 | N1603 | [`--align` refuses PLINK 1's file of a typed family if all its markers are very common](N1603-plink-1s-family-at-very-common-markers.md) | a testing model |
 | N1607 | [Part of a joint file still passes `--align` beside a single inbred line, so NSNP is too low and kinship is off](N1607-part-of-a-joint-file-beside-one-line.md) | simulation |
-| N1609 | [`--absent ref` fills the sites that a filter removed from one person's VCF, or a light one from a few people's, and kinship is too low](N1609-some-filters-leave-no-trace.md) | a testing model |
-| N1662 | [An old ledger can answer if a witness went back with it and two others are away](N1662-a-witness-goes-back-with-the-ledger.md) | a testing model |
-| N1663 | [A read's audit entry can be lost unnoticed if the store and most witnesses were away](N1663-a-read-without-any-witness.md) | a reviewing model |
 | N1840 | [A listed standby makes an operator's ledger "a copy"](N1840-a-listed-standby-makes-a-copy.md) | a testing model |
 | N1841 | [`doctor` can print "Event loop is closed"](N1841-event-loop-is-closed.md) | a testing model |
 | N1842 | [A witness counts before its disk has the number, and the workers of one machine count as several](N1842-witnesses-that-count-for-too-much.md) | a reviewing model |
@@ -561,7 +567,6 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N724 | [The one matcher of samples takes strangers, and refuses plain lists](N724-the-new-matcher-goes-too-far.md) | a testing model |
 | N725 | [`Client.submit` pairs columns by position without a warning](N725-submit-pairs-by-position-in-silence.md) | a testing model |
 | N726 | [The new tests of a file's kind miss two kinds, and refuse two sound ones](N726-the-new-judgements-misjudge.md) | a testing model |
-| N740 | [PC-Relate takes strangers of a rare ancestry for siblings](N740-pc-relate-makes-strangers-siblings.md) | a testing model |
 | N741 | [PC-Relate loses the duplicates among inbred lines](N741-pc-relate-loses-inbred-duplicates.md) | a testing model |
 | N742 | [With two platforms, `pca --approx` distorts even strong components](N742-approx-distorts-strong-components.md) | a testing model |
 | N743 | [One nearly empty sample makes a PCA fail](N743-pca-fails-on-a-nearly-empty-sample.md) | a testing model |
@@ -679,7 +684,6 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1163 | [A change is confirmed across a swap of the ledger's disk](N1163-a-change-is-confirmed-across-a-swap-of-disks.md) | a reviewing model |
 | N1164 | [A bucket with suspended versioning passes if it denies the question](N1164-suspended-versioning-passes.md) | a reviewing model |
 | N1165 | [A call that waits for a comparison blames the ledger's silence](N1165-a-held-up-call-blames-the-ledger.md) | a testing model |
-| N1166 | [Ledger, store and witnesses that all go back to one moment answer as if current](N1166-all-disks-go-back-together.md) | a reviewing model |
 | N1167 | [A thawed former primary takes the ledger's lock without an election](N1167-a-thawed-primary-takes-a-free-lock.md) | a reviewing model |
 | N1131 | [A leaving node takes one readable byte for an archived tile](N1131-a-leaving-node-trusts-one-byte.md) | a testing model |
 | N1139 | [Workers of several machines hang, and a tile waits for two minutes](N1139-stuck-workers-keep-all-places.md) | a reviewing model |
@@ -802,7 +806,6 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | N1903 | [A name in decomposed Unicode matches nobody in `--remove`](N1903-a-decomposed-name-matches-nobody.md) | a testing model |
 | N1904 | [plink2's `vcf-dosage=HDS-force` is refused as fractional](N1904-plink2s-hds-is-refused.md) | a testing model |
 | N1970 | [PC-Relate's review calls two people of a rare ancestry one person](N1970-the-review-calls-relatives-one-person.md) | a testing model |
-| N1971 | [The manual promises that PC-Relate removes any ancestry of 20 samples, which a large cohort can hide](N1971-twenty-samples-are-too-few-in-a-large-cohort.md) | a testing model |
 | N1990 | [A centred batch without −1 is misread beside a centred cohort](N1990-a-centred-batch-without-minus-one-is-misread.md) | a testing model |
 | N1991 | [Useless markers hide contamination from `qc`](N1991-useless-markers-hide-contamination-from-qc.md) | a testing model |
 | N2020 | [No cohort can be deleted from a full store while too few witnesses are up](N2020-a-full-store-that-nobody-can-empty.md) | a testing model |

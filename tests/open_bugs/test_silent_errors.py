@@ -11,7 +11,7 @@ import pytest
 from kinmul.analyses.review import small_groups
 from tests.open_bugs.marker import BugShows, open_bug
 from tests.pc_relate.plain import kinships
-from tests.pc_relate.test_arithmetic import components_of
+from tests.pc_relate.test_arithmetic import components_of, continents, fitted
 
 
 def herd(size):
@@ -53,3 +53,40 @@ def test_the_calves_genotypes_are_those_of_strangers_from_another_population(gra
     q = (Fraction(sum(grandsire), 2) + p) / 2
     stranger = [comb(2, copies) * q**copies * (1 - q) ** (2 - copies) for copies in range(3)]
     assert found == {(a, b): stranger[a] * stranger[b] for a, b in product(range(3), repeat=2)}
+
+
+def require_strangers(calls, group):
+    """All samples train, and those of the group are strangers to each other."""
+    found = kinships(calls, components_of(calls), np.ones(len(calls), bool))
+    assert np.triu(found[group:, group:], 1).max() < 0.0442
+    if (highest := np.triu(found[:group, :group], 1).max()) >= 0.0442:
+        raise BugShows(f"two strangers have a kinship of {highest:.3f}")
+
+
+@open_bug("N740")
+def test_two_strangers_from_abroad_have_no_kinship():
+    rng, frequencies = continents(2)
+    require_strangers(rng.binomial(2, frequencies.repeat([2, 300], axis=0)), 2)
+
+
+@open_bug("N1971")
+def test_the_strangers_of_a_faint_minority_have_no_kinship():
+    rng = np.random.default_rng(0)
+    home = rng.uniform(0.05, 0.95, 9000)
+    calls = rng.binomial(2, home, (900, 9000))
+    calls[:3] = rng.binomial(2, rng.beta(home * 13, (1 - home) * 13), (3, 9000))
+    require_strangers(calls, 3)
+
+
+@open_bug("N1626")
+def test_hybrids_whose_other_population_is_absent_have_no_kinship():
+    """KING takes them for relatives, so the command lets only one of them train."""
+    rng, frequencies = continents(2)
+    frequencies[:, :8000] = [[0.005], [0.15]]
+    calls = rng.binomial(2, frequencies[0], (303, frequencies.shape[1])).astype(np.uint8)
+    calls[:3] = rng.binomial(1, frequencies, (3, *frequencies.shape)).sum(axis=1)
+    trains = np.arange(303) >= 2
+    found = kinships(calls, fitted(calls, trains)[0][:, 1:], trains)
+    assert np.triu(found[3:, 3:], 1).max() < 0.0442
+    if (highest := np.triu(found[:3, :3], 1).max()) >= 0.0442:
+        raise BugShows(f"two strangers have a kinship of {highest:.3f}")
