@@ -21,6 +21,7 @@ Only the first and the last were built.
 ## Why it loses nothing
 
 - A trigger repeats each change in the twin within the same transaction. pg_repack replays a log instead, and a snapshot from before the exchange can then miss rows. Here that would be a backup without jobs, or a collector that sees no job of a cohort.
+- An update stays an update in the twin, so a statement that waited for the exchange can follow a row to its successor and lock that. The first version missed this ([N3123](bugs/N3123-a-lock-misses-its-row-across-an-exchange.md)).
 - The copied rows are invisible to a snapshot that is older than the copy, so the exchange waits until none is left. It gives up after 10 s, and the round is tried again later.
 - The copy locks the rows of 32 blocks at a time and skips those that are locked, so it never waits for a call.
 - Before the exchange, one snapshot compares every row of both tables, byte by byte. A mistake in the copy thus costs a round, and no row.
@@ -44,5 +45,6 @@ Three replicated ledgers then did 275 rounds under transfers between rows, while
 ## What it costs
 
 - A round takes two to four times as long, and the indexes come out less densely packed: 6% more in all.
+- A round writes twice the log of `VACUUM FULL`. For 150 MB of tables that was 272 MB, and it needed about 385 MB of free disk.
 - While a table is copied, each change of a row writes that whole row again, with its labels or lists.
 - It writes to `pg_class` and `pg_depend`, which is no public interface. It is tested with PostgreSQL 15 and 18, and never touches an operator's own database.

@@ -3,6 +3,7 @@
 import asyncio
 import os
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
@@ -184,6 +185,40 @@ async def test_a_backup_that_has_not_reached_the_table_misses_no_row(
             with pytest.raises(Unavailable, match="older than the copy"):
                 repacking.repack(link, "jobs")
     assert other.execute("SELECT sum(needs) FROM jobs").fetchone() == (before,)
+
+
+async def test_a_lock_that_waited_for_the_exchange_finds_its_row(
+    desk: Desk, server: Server, other, monkeypatch
+):
+    """N3123. An update is under way as the exchange begins, and a prepared statement queues behind both."""
+    job, insist, found = (await desk.job()).id, repacking._insist, []
+
+    def await_waiting(count: int) -> None:
+        waiting = "SELECT 1 FROM pg_locks WHERE relation = 'jobs'::regclass AND NOT granted"
+        wait_until(lambda: len(server.sql(waiting)) == count, f"{count} to wait for the table")
+
+    def exchange(link, statements: str) -> None:
+        if "UPDATE pg_class" not in statements:
+            return insist(link, statements)
+        link.execute("SET lock_timeout = 0")
+        other.execute("BEGIN; UPDATE jobs SET needs = needs + 1")
+        with ThreadPoolExecutor() as threads:
+            exchanged = threads.submit(insist, link, statements)
+            await_waiting(1)
+            locked = threads.submit(locker.execute, "EXECUTE lock_jobs")
+            await_waiting(2)
+            other.execute("COMMIT")
+            exchanged.result()
+            found.extend(locked.result())
+
+    monkeypatch.setattr(repacking, "_insist", exchange)
+    with (
+        psycopg.connect(connect.dsn(server.config), autocommit=True) as locker,
+        rewriting._connected(server.config, server.config.nodes_of("ledger")[0]) as link,
+    ):
+        locker.execute("PREPARE lock_jobs AS SELECT id FROM jobs FOR NO KEY UPDATE")
+        repacking.repack(link, "jobs")
+    assert found == [(job,)]
 
 
 @pytest.mark.parametrize(

@@ -44,11 +44,16 @@ SELECT statement FROM (
 """
 _KEY = """SELECT quote_ident(attname) FROM pg_index JOIN pg_attribute ON attrelid = indrelid
     AND attnum = ANY (indkey) WHERE indrelid = %(table)s::regclass AND indisprimary"""
-# It reads the row again, since another trigger may have changed that once more.
+_COLUMNS = """SELECT string_agg(quote_ident(attname), ', ' ORDER BY attnum) FROM pg_attribute
+    WHERE attrelid = %(table)s::regclass AND attnum > 0 AND NOT attisdropped"""
+# It reads the row again, since another trigger may have changed that once more. An update stays an update:
+# a statement that waited for the exchange has an older snapshot, and follows a row to its successor.
 _FOLLOW = f"""
 CREATE FUNCTION {TWINS}.follow() RETURNS trigger LANGUAGE plpgsql SET enable_seqscan = off AS $$ BEGIN
-    DELETE FROM {_TWIN} WHERE ({{key}}) IN (({{old}}), ({{new}}));
-    INSERT INTO {_TWIN} SELECT * FROM {{table}} WHERE ({{key}}) IN (({{old}}), ({{new}}));
+    DELETE FROM {_TWIN} WHERE ({{key}}) = ({{old}})
+        AND NOT EXISTS (SELECT FROM {{table}} WHERE ({{key}}) = ({{old}}));
+    INSERT INTO {_TWIN} SELECT * FROM {{table}} WHERE ({{key}}) IN (({{old}}), ({{new}}))
+        ON CONFLICT ({{key}}) DO UPDATE SET ({{columns}}) = ROW(excluded.*);
     RETURN NULL;
 END $$;
 CREATE TRIGGER follow AFTER INSERT OR UPDATE OR DELETE ON {{table}}
@@ -87,6 +92,7 @@ def repack(connection: Connection, table: str) -> None:
     """The table needs a primary key. The connection is a superuser's, and has a short `lock_timeout`."""
     key = [column for (column,) in connection.execute(_KEY, {"table": table})]
     names = {"table": table, "key": ", ".join(key)}
+    [(names["columns"],)] = connection.execute(_COLUMNS, {"table": table})
     names |= {row: ", ".join(f"{row}.{column}" for column in key) for row in ("old", "new", "own")}
     definitions = [statement for (statement,) in connection.execute(_DEFINITIONS, {"table": table})]
     schema = f"{DROP_TWINS} CREATE SCHEMA {TWINS} AUTHORIZATION {connect.USER}"
