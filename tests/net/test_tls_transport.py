@@ -1,7 +1,10 @@
 """Movers send a worker's large bodies, and no reader can keep one from the others."""
 
+import _ssl
 import asyncio
 import contextlib
+import ctypes
+import errno
 import gc
 import os
 import socket
@@ -129,6 +132,29 @@ async def test_a_body_that_its_reader_gives_up_is_freed_without_the_collector(mo
     finally:
         gc.enable()
         await server.close()
+
+
+async def test_a_failed_write_leaves_no_error_for_the_threads_other_connections(port, monkeypatch):
+    """It adds what conda-forge's Python leaves in OpenSSL's queue. A mover kept that for good."""
+    openssl, send, left = ctypes.CDLL(getattr(_ssl, "__file__", None)), ssl.SSLSocket.send, []
+
+    def leaving_its_error(connection, *given):
+        left.append(openssl.ERR_peek_error())
+        try:
+            return send(connection, *given)
+        except ssl.SSLWantWriteError:
+            raise
+        except OSError:
+            openssl.ERR_new(), openssl.ERR_set_error(2, errno.ECONNRESET, None)  # 2 is ERR_LIB_SYS
+            raise
+
+    monkeypatch.setattr(ssl.SSLSocket, "send", leaving_its_error)
+    monkeypatch.setattr(tls_transport, "PATIENCE_MS", 60_000)
+    for _ in range(movers.MOST + 1):
+        for each in await asyncio.to_thread(ask, port):
+            each.close()
+        await until_none_is_open(port)
+    assert not any(left)
 
 
 @pytest.mark.parametrize("comes_to", ["the handshake", "the request"])

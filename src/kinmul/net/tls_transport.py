@@ -21,6 +21,17 @@ PATIENCE_MS = 10  # for which a mover waits for its reader. Then the event loop 
 _RECORD = 1 << 14  # the most that one read returns
 _RECORDS_AT_ONCE = 16
 _BLOCKED = ssl.SSLWantReadError, ssl.SSLWantWriteError
+_SCRATCH = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+
+
+def _forget_errors() -> None:
+    """Empties this thread's queue of OpenSSL's errors, as `ssl` does when it refuses a list of ciphers.
+
+    With a new OpenSSL, a failed write leaves its error there. Each connection of this thread that merely has
+    to wait would then fail with it. See https://github.com/python/cpython/issues/148594.
+    """
+    with contextlib.suppress(ssl.SSLError):
+        _SCRATCH.set_ciphers("none")
 
 
 async def ready(connection: socket.socket, *, to_write: bool = False) -> None:
@@ -48,7 +59,10 @@ async def shake_hands(connection: ssl.SSLSocket) -> None:
             try:
                 return connection.do_handshake()
             except _BLOCKED as lack:
-                await ready(connection, to_write=isinstance(lack, ssl.SSLWantWriteError))
+                to_write = isinstance(lack, ssl.SSLWantWriteError)
+            finally:
+                _forget_errors()  # it succeeds even if its last write fails
+            await ready(connection, to_write=to_write)
 
 
 class TlsTransport(asyncio.Transport):
@@ -133,6 +147,7 @@ class TlsTransport(asyncio.Transport):
         except _BLOCKED:
             pass
         except OSError as error:
+            _forget_errors()
             self.abort(error)
             return
         if data := b"".join(records):
@@ -193,11 +208,16 @@ class TlsTransport(asyncio.Transport):
         # OpenSSL writes each record by itself, and each would leave in a packet of its own.
         if is_corked := sum(map(len, self._unsent)) > _RECORD:
             self._connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
-        with contextlib.suppress(*_BLOCKED):
+        try:
             while self._unsent:
                 if rest := self._unsent[0][self._connection.send(self._unsent[0]) :]:
                     self._unsent[0] = rest
                 else:
                     self._unsent.popleft()
+        except _BLOCKED:
+            pass
+        except OSError:
+            _forget_errors()
+            raise
         if is_corked:
             self._connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
