@@ -265,3 +265,17 @@ def test_a_reset_is_not_taken_for_a_damaged_tile_and_shows_no_signature(server, 
         for _ in answer.iter_bytes():
             server.goes_on.set()
     assert "reset" in str(raised.value) and "secret" not in str(raised.value)
+
+
+@over_tls
+def test_a_users_debugging_log_shows_no_signature(server, tmp_path):
+    program = """
+import logging
+from kinmul.client.transport import transfer
+logging.basicConfig(level=logging.DEBUG, stream=sys.stdout)
+own, url = connect(), url + "/?signature=secret"
+read(own, 4)
+"""
+    with reader(server, tmp_path, program) as process:
+        assert "secret" not in process.communicate(timeout=60)[0]
+    assert server.is_native == [False, False, True, True]

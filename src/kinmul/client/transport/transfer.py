@@ -25,8 +25,9 @@ STREAMS = 16  # a stream idles for a round trip and the store's own delay before
 _RESTARTED = b"has restarted"  # which ends all URLs of a gateway
 LAP_S = 1.0  # for which two attempts at the same bytes are compared
 
-# httpx logs every URL, and a signed one opens a chunk to whoever reads the log.
-logging.getLogger("httpx").addFilter(lambda record: "signature=" not in record.getMessage().lower())
+# These log every URL, and a signed one opens a chunk to whoever reads the log.
+for _name in "httpx", "pyqwest", "pyqwest.access":
+    logging.getLogger(_name).addFilter(lambda record: "signature=" not in record.getMessage().lower())
 
 
 class Unreadable(Exception):
