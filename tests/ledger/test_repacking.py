@@ -199,7 +199,8 @@ async def test_a_lock_that_waited_for_the_exchange_finds_its_row(
 
     def exchange(link, statements: str) -> None:
         if "UPDATE pg_class" not in statements:
-            return insist(link, statements)
+            insist(link, statements)
+            return
         link.execute("SET lock_timeout = 0")
         other.execute("BEGIN; UPDATE jobs SET needs = needs + 1")
         with ThreadPoolExecutor() as threads:
