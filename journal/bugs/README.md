@@ -29,6 +29,9 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
+| N3182 | [A user's debugging log shows signed URLs](N3182-a-debugging-log-shows-signed-urls.md) | a testing model |
+| N3181 | [With a new OpenSSL, one reader that hangs up makes a worker cut off its later replies](N3181-one-hang-up-cuts-off-later-replies.md) | a testing model |
+| N3123 | [A lock that waited for erasure's exchange of files finds no row](N3123-a-lock-misses-its-row-across-an-exchange.md) | a testing model |
 | N3180 | [Copies to another rack that come late are never released, and fill that rack's room for tiles](N3180-late-copies-fill-a-rack.md) | a testing model |
 | N3111 | [an overloaded pool repeats work that is merely queued](N3111-queued-work-is-repeated.md) | a testing model |
 | N3110 | [small jobs wait behind all earlier ones in an overloaded pool](N3110-small-jobs-queue-under-overload.md) | a testing model |
