@@ -39,13 +39,31 @@ Missing = Annotated[Literal["refuse", "pairwise"], Option(help=OPTIONS["missing"
 AllChromosomes = Annotated[
     bool, Option("--all-chromosomes", help="Count X, Y and MT (23, 24, 26) too.", rich_help_panel=_READING)
 ]
+
+
+def _only_once(param: CallbackParam, value: Path | str | None) -> Path | str | None:
+    """The parser would keep the last list, and drop the others without a word."""
+    if sum(word.partition("=")[0] in param.opts for word in sys.argv[1:]) > 1:
+        raise BadParameter("it is given more than once; join the lists in one")
+    return value
+
+
 ReadFreq = Annotated[
     Path | None,
-    Option(help="For a matrix: an .afreq file of plink2, whose frequencies replace the samples'."),
+    Option(
+        help="For a matrix: an .afreq file of plink2, whose frequencies replace the samples'.",
+        callback=_only_once,
+    ),
 ]
-Weights = Annotated[Path | None, Option(help="For a matrix: a file with each marker's ID and its weight.")]
+Weights = Annotated[
+    Path | None,
+    Option(help="For a matrix: a file with each marker's ID and its weight.", callback=_only_once),
+]
 Partition = Annotated[
-    Path | None, Option(help="A file with each marker's ID and its group, for the matrices PREFIX.GROUP.")
+    Path | None,
+    Option(
+        help="A file with each marker's ID and its group, for the matrices PREFIX.GROUP.", callback=_only_once
+    ),
 ]
 Screen = Annotated[
     Literal["auto", "full", "sampled"],
@@ -117,10 +135,3 @@ def _parameter(name: str, *, hidden: bool) -> inspect.Parameter:
     return inspect.Parameter(
         name, inspect.Parameter.POSITIONAL_OR_KEYWORD, default=declared.default, annotation=kind
     )
-
-
-def _only_once(param: CallbackParam, value: Path | str | None) -> Path | str | None:
-    """The parser would keep the last list, and drop the others without a word."""
-    if sum(word.partition("=")[0] in param.opts for word in sys.argv[1:]) > 1:
-        raise BadParameter("it is given more than once; join the lists in one")
-    return value
