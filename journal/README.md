@@ -74,6 +74,7 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [Staffing a job of several steps](staffing-a-job-of-several-steps.md)
 - [PCA as plink2 gives it](pca-as-plink2-gives-it.md)
 - [PCA on the pool](pca-on-the-pool.md)
+- [Where `pca --approx` spends its time](where-approx-spends-its-time.md)
 - [PCA of the whole matrix, for many samples with missing calls](pca-of-the-whole-matrix.md)
 - [PC-Relate from the plain product](pc-relate.md)
 - [Which components PC-Relate gets](components-for-pc-relate.md)
@@ -84,6 +85,7 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [Markers without a loading](markers-without-a-loading.md)
 - [What `verify` takes on trust](what-verify-takes-on-trust.md)
 - [Markers that an ancestry lacks](markers-that-an-ancestry-lacks.md)
+- [Which markers an ancestry lacks](which-markers-an-ancestry-lacks.md)
 - [Arrays that differ: VanRaden's divisor, loadings, and small overlaps](arrays-that-differ.md)
 - [What PC-Relate may claim](what-pc-relate-may-claim.md)
 
@@ -121,6 +123,7 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [Writing lists and matrices in bounded memory](writing-in-bounded-memory.md)
 - [The dense table on a pool: the read and the upload](the-dense-table-on-a-pool.md)
 - [One download, and counting reads at the gateway](one-download.md)
+- [The client's link](the-clients-link.md)
 - [A file that changes through a map](a-file-that-changes-through-a-map.md)
 
 ## Stored cohorts and sharing
@@ -179,6 +182,7 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [The pool's list goes out as changes](the-pools-list-as-changes.md)
 - [What a coordinator knows of its workers' health](one-health-model.md)
 - [Wrong together, and lost together](racks.md)
+- [A check and a copy are two duties](checks-and-copies.md)
 - [Input chunks have homes, and travel compressed](homes-for-input-chunks.md)
 - [Chunks in a pool that changes](homes-in-a-changing-pool.md)
 - [Where a worker's memory went](where-a-workers-memory-went.md)
@@ -187,6 +191,9 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [One worker fills a big machine](one-worker-fills-a-machine.md)
 - [Cheaper bytes between workers](cheap-bytes-between-workers.md)
 - [One queue for a machine's link](one-queue-for-a-link.md)
+- [Chunks in large requests, and off the event loop](chunks-off-the-event-loop.md)
+- [Workers fetch their rows during the upload](fetching-during-the-upload.md)
+- [Overload costs only the excess](overload.md)
 - [A whole machine is lost](a-whole-machine-is-lost.md)
 - [Workers come and go](workers-come-and-go.md)
 - [Sending marker lists](sending-marker-lists.md)
@@ -200,6 +207,7 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [When a restarted standby counts](a-restarted-standby.md)
 - [Why two ledgers cannot go on after a power cut](two-ledgers-after-a-power-cut.md)
 - [Zeros on a ledger's disk](zeros-on-a-ledgers-disk.md)
+- [Erasing from the ledger without a long lock](erasing-without-a-long-lock.md)
 - [Quick failovers](quick-failovers.md)
 - [etcd never starts from its disk](etcd-forgets-its-disk.md)
 - [Any two etcd nodes can start a new cluster](two-etcd-nodes-start-anew.md)
@@ -252,6 +260,7 @@ Language models wrote kinmul, its tests and this journal, and did every review a
 - [Why some runs took twice as long](slow-runs.md)
 - [The stall of 33 seconds](the-stall-of-33-seconds.md)
 - [Where the time goes on a pool](where-the-time-goes.md)
+- [The pool at its limit](the-pool-at-its-limit.md)
 - [Every aim on one machine, with its figure](every-aim-on-one-machine.md)
 - [What the fixes of 0.3.1 cost the main job](what-the-fixes-of-0-3-1-cost.md)
 

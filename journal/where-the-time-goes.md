@@ -1,6 +1,75 @@
 # Where the main job's time goes on the target's pool
 
-Two series of runs measured it. The second, of version 0.3.0, comes first here. [The first](#the-first-series) is kept as history.
+Three series of runs measured it. The third, of version 0.3.1, comes first here. [The second](#the-questions-of-the-second-series-written-before-the-machines-were-borrowed) and [the first](#the-first-series) are kept as history.
+
+## The third series
+
+[Its questions](the-pool-at-its-limit.md) were written first. It ran at 5a927398, on 96 eight-core nodes in eight racks, with TLS, four ledgers, eight gateways and 24 store nodes. Another user ran small jobs throughout.
+Each figure is one run, and every answer was right. The service's roles went to the nodes that had lost least to their hosts in a short probe. **No other version ran these cases on these machines,** so the gains over the second series are not shown by a race.
+
+| | seconds | the limit | the aim | the second series |
+| --- | --- | --- | --- | --- |
+| related pairs of a million people | 369.7 | 161 | 280 s, or twice the limit: **missed,** at 2.3 times | 434.5, with a limit of 140 |
+| a dense table of 60,000 x 60,000 | 50.0 and 37.6 | 32.1 and 31.7 | twice the limit: met, at 1.6 and 1.2 times | 36.3 and 47.7, with limits of 19 and 18 |
+| the same, with a rack lost in mid-upload | 71.1 | 41.0 | met, at 1.7 times | 66.9, in mid-job |
+
+**The dense table meets its aim only because this client was slow,** which raises the limit. Its host took 25 to 42% of its cores during the reads, and its link carried 150 to 245 MB/s inwards. Against the 38 s that a good client would allow, two of the three runs miss.
+
+### The million: 369.7 s
+
+The limit is 99 s for 44 GB at the client's 442 MB/s, and 62 s for the products' 47,900 CPU-seconds on 768 cores.
+
+| phase | began | half | 90% | last | the pool's cores until 90% | MB/s |
+| --- | --- | --- | --- | --- | --- | --- |
+| upload | 1.9 | 225.5 | 225.6 | 225.7 | 59% had no task, 15% waited for inputs, host 9%, workers 8%, network 7% | 204 from the client, and 62 into each worker |
+| products | 229.5 | 356.6 | 365.0 | 367.1 | **60% worked,** 14% waited for a peer's tile, 6% for inputs, host 7%, network 6%, no task 4% | 68 into each worker |
+| checks | 232.8 | 357.2 | 366.2 | 367.1 | within the row above | |
+| read | 367.2 | 367.4 | 367.5 | 367.5 | 92% had no task | |
+
+The tail is 2 s. The last worker also ran a gateway, was 76% busy, and had received 1.4 times the median's bytes.
+
+**The job took 138 s, where it had taken 288.** The cores that waited for inputs fell from 30% to 6%. The machines received 1,350 GB during the upload, with the store's own traffic, and 890 GB during the job.
+
+**The upload took 226 s, where it had taken 139, and now stands in the way.** It kept about 17 requests of 6 MB under way, which took 0.40 s in the median and 1.8 s in the slowest 1%. The client used one core, and the store's disks were under half busy on average.
+In every 15 s, the host took 2 to 4.5 of the eight cores of some store node, and each write waits for three nodes. We cannot say how much is due to that, and how much to the workers' fetching, which cost the upload 20 to 50% on twelve machines.
+A wider window gained nothing with eight store nodes. With 24 it is untried, and is the next thing to try. With the second series' upload, the whole would have taken about 283 s.
+
+Small jobs took 0.76 s in the median, and 3.0 s in the slowest 1%. **One took 57 s,** probably because the store's room counts an open upload twice ([N3183](bugs/N3183-a-large-upload-holds-up-all-jobs.md)).
+
+### The dense table: 37.6 s
+
+The limit is 3.9 s for the upload and 27.9 s for the client's disk. Its link needs 21.3 s.
+
+| phase | began | half | 90% | last | the pool's cores until 90% | MB/s |
+| --- | --- | --- | --- | --- | --- | --- |
+| upload | 1.4 | 8.2 | 8.4 | 8.4 | 49% had no task, 22% waited for inputs, host 13% | 266 from the client |
+| products | 9.7 | 14.8 | 15.5 | 15.8 | 21% worked, 20% waited for inputs, 19% for a peer's tile, host 17%, no task 12% | 41 into each worker |
+| checks | 10.3 | 14.9 | 15.6 | 15.8 | within the row above | |
+| read | 11.2 | 37.3 | 37.4 | 37.4 | 78% had no task | 199 into the client, whose link carried 245 |
+
+The job took 6.2 to 6.4 s in all three runs, where it had taken 10 to 11. The last worker had a kernel 18% slower than the median, and was a quarter busy. A bundle took 0.15 s, and 0.55 in the slowest 1%.
+After the job, the read ran at about the rate of the client's link in this run, and at two thirds of it in the run of 50.0 s, whose host took more.
+
+The lost rack held the first ledger, a gateway and one store node, and was cut off 10 s into the upload. That cost the upload about 12 s, and the slowest small job took 7.8 s. The read's 42 s go with a link of 150 MB/s.
+We gave that rack only one store node, since Ceph's copies ignore racks.
+
+### 600 workers, with both versions in turn
+
+The same 75 machines had eight one-core workers each, in five racks, with Ceph on twelve others and no TLS. Each version started afresh, and played the first 60 jobs of the usual traffic twice: cold at 1.5 times their rate, and then at their rate. 0.3.1 ran first.
+
+**Nobody was impaired, by a mistake in our script,** which gave `benchmarks.impair` its own process to strike. We saw that only after the first version had run. So the guard, which asks for 5% impaired, is still not measured in turn.
+
+| seconds after the upload: median, worst | small (29) | medium (13) | large (10) | lookups (8) | core-seconds taken by the workers' hosts |
+| --- | --- | --- | --- | --- | --- |
+| 0.3.1, cold | 2.7, 5.2 | 6.4, 31.4 | 40, 89 | 7.6, 13.4 | 5,200 in 97 s |
+| 0.2.0, cold | 8.2, 11.5 | 16.7, 25.8 | 54, 171 | 17.7, 40.1 | 7,000 in 180 s |
+| **0.3.1, warm** | 1.04, 2.1 | 2.1, 5.8 | 8.9, 34 | 2.9, 3.6 | 2,800 in 86 s |
+| **0.2.0, warm** | 1.62, 3.5 | 3.6, 7.3 | 8.8, 56 | 3.5, 5.5 | 3,700 in 89 s |
+
+Warm jobs took 0.67 of 0.2.0's time in the median, job by job. All 240 answers were right. 0.2.0's small jobs had taken 0.47 s on other machines, so most of the loss that the second series saw there was probably the machines'.
+One run each is weak evidence, and the hosts took more from 0.2.0. The caches did not hold everything: the machines received 270 to 290 GB in a warm pass, tiles included.
+
+The three dense tables cost about 60 core-hours, the million 90, starting the pool 40, and the 600 workers 150.
 
 ## The questions of the second series, written before the machines were borrowed
 

@@ -9,7 +9,9 @@ from kinmul.errors import Refused
 from kinmul.ledger import Ledger
 from kinmul.ledger.records import room
 from kinmul.ledger.records.ownership import Fenced, JobProgress
+from kinmul.ledger.records.upload_chunks import CountedChunk, Upload
 from tests.ledger.desk import TILES, Desk, job_request
+from tests.open_bugs.marker import BugShows, open_bug
 
 
 async def started(desk: Desk, through: Ledger | None = None, **limits: int) -> list[str]:
@@ -261,6 +263,22 @@ async def test_the_measured_room_counts_only_what_is_not_written_yet(desk: Desk,
     assert await free() == 20_000 - 2000 - 300 - 50
     await desk.archive()
     assert await free() == 20_000 - 2000 - 50
+
+
+@open_bug("N3183")
+async def test_what_an_open_upload_has_written_counts_once(desk: Desk, ledger: Ledger):
+    """It takes three fifths of the store, and all of it is written."""
+    cohort = await desk.cohort()
+    room.report(desk.server.config, 100_000, 100_000, 100_000)
+    await ledger.cohorts.begin("bob", "open", 1, 1, 60_000)
+    [upload_id] = desk.server.sql("SELECT id FROM cohorts WHERE state = 'staging'")
+    upload = Upload("bob", upload_id, 1, 1)
+    await ledger.upload_chunks.reserve(upload, {0: "digest"})
+    await ledger.upload_chunks.record(upload, [CountedChunk(0, "digest", 4, 0)])
+    room.report(desk.server.config, 100_000, 100_000, 40_000)
+    job = await desk.job(cohort, size=400)
+    if await started(desk) != [job.id]:
+        raise BugShows("a small job waits while two fifths of the store are free")
 
 
 async def test_while_a_store_of_unknown_size_refuses_no_job_fails_starts_or_ends(desk: Desk, ledger: Ledger):
