@@ -7,6 +7,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
+| N3183 | [An upload of about half the store's free room holds up everybody's jobs](N3183-a-large-upload-holds-up-all-jobs.md) | a run on 96 machines |
 | R3292 | [Two faulty machines, or whoever takes over a worker, can get a wrong result accepted](R3292-two-faulty-machines-pass-the-check.md) | reading |
 | N3291 | [What another program changes in a download's draft gets the final name](N3291-a-changed-draft-gets-the-final-name.md) | a reviewing model |
 | N3290 | [An input that is wrong in a way that its bytes cannot show gives a wrong answer](N3290-what-an-input-cannot-show.md) | a reviewing model |
@@ -22,13 +23,14 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 | R2884 | [A coordinator's memory has no bound for all users together](R2884-no-bound-on-all-users-memory.md) | reading |
 | N2883 | [PC-Relate lists no pair of an inbred family, and names no group of over 50](N2883-pc-relate-lists-no-pair-of-an-inbred-family.md) | a testing model |
 | N2916 | [A store of four waits for its dead machine if another lost power some seconds before the rest](N2916-a-store-of-four-waits-after-an-uneven-cut.md) | a testing model |
-| R2621 | [Mixed traffic on one-core workers takes about twice as long as in 0.2.0](R2621-mixed-traffic-is-slower-than-in-0-2-0.md) | a run on 600 workers |
 | N1424 | [One stalled worker can make a job of a fraction of a second take half as long again](N1424-a-stall-costs-a-short-job-over-a-quarter.md) | a reviewing model |
 
 ## Settled
 
 | | bug | found by |
 | --- | --- | --- |
+| N3184 | [A second `--read-freq` silently replaces the first](N3184-a-second-file-of-frequencies-replaces-the-first.md) | a reviewing model |
+| R2621 | [Mixed traffic on one-core workers takes about twice as long as in 0.2.0](R2621-mixed-traffic-is-slower-than-in-0-2-0.md) | a run on 600 workers |
 | N3182 | [A user's debugging log shows signed URLs](N3182-a-debugging-log-shows-signed-urls.md) | a testing model |
 | N3181 | [With a new OpenSSL, one reader that hangs up makes a worker cut off its later replies](N3181-one-hang-up-cuts-off-later-replies.md) | a testing model |
 | N3123 | [A lock that waited for erasure's exchange of files finds no row](N3123-a-lock-misses-its-row-across-an-exchange.md) | a testing model |
