@@ -4,14 +4,17 @@ import contextlib
 import ctypes
 import os
 import shutil
+import socket
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
+import pyqwest
 import pytest
 
 from kinmul.config import MIB, Node
 from kinmul.ledger.replicas import positions
+from kinmul.net import bulk
 from tests import needs
 from tests.ops.ledgers import Ledgers, until
 from tests.store.images import mounted
@@ -100,11 +103,21 @@ class BehindAFirewall(Ledgers):
             subprocess.run(["nft", "delete table inet cut"], check=True)
 
 
+def start_pyqwest() -> None:
+    """Starts pyqwest's threads. They last as long as the process, and stay in the network of their start."""
+    with socket.socket() as closed, contextlib.suppress(*bulk.FAILURES):
+        closed.bind(("127.0.0.1", 0))
+        request = pyqwest.SyncRequest("GET", f"http://127.0.0.1:{closed.getsockname()[1]}")
+        direct = pyqwest.Proxy("http://unused.invalid", no_proxy="127.0.0.1")
+        pyqwest.SyncHTTPTransport(proxy=direct).execute_sync(request)
+
+
 @contextlib.contextmanager
 def own_network() -> Iterator[None]:
     """Moves this thread, and all that it starts, into a network namespace, which takes its rules with it."""
     if not (shutil.which("nft") and shutil.which("ip")):
         pytest.skip(needs.packages("nftables", "iproute2"))
+    start_pyqwest()
     libc = ctypes.CDLL(None)
     with open("/proc/thread-self/ns/net") as former:
         if libc.unshare(_CLONE_NEWNET):
