@@ -116,3 +116,9 @@ Two more differences from 0.2.0 showed in the first race.
 - **Reading a band in pieces** of 2 to 22 MB, so that its seven passes stay in the processor's cache and take no fresh memory. A band took 50 to 80 ms against 39 to 71 whole, and at 175,000 markers 124 to 203 against 157 to 169. The machine was busy. It was not built.
 - **The true price in the scheduler's grace for new bands.** That grace is already scaled by the measured pace, and it then ran into its cap. It keeps the lower price.
 - **Asking whether a group has a *live* member in another rack.** `covering.py` marks members as cut off for a moment, to keep them from being chosen. Some last tiles of a healthy dense table then stayed in one rack.
+
+## What a second reader found
+
+- **The rule for a lagging spare does not always act.** In one simulated job with a small rack ten times slower, that rack still made 91% of the checks, against 95% without the rule, and the job took 4.07 s against 4.03.
+  The first test of the rule played that job and failed. Its replacement marks the spare as lagging by hand, so it is less strict.
+- **No test holds the sweep's order.** `release_leftovers` must note the uncommitted and reported copies before it asks the ledger. It does, but the 13 related cases also pass if it does so afterwards.

@@ -24,6 +24,22 @@ It has since become cheaper, and [six further runs of each version](the-clients-
 
 The medians of the table of 13,000² are 2 to 9% slower, and there the runs overlap.
 
-**Not timed:** any pool of several machines, and downloads beside uploads, which no longer give way to them.
+## After the work on the pool
+
+359f8457 and 303be28d ran in the same way, at 52,000 markers and new sizes. [The pool](where-the-time-goes.md#the-third-series) has its own figures.
+
+| seconds | 0.3.0 | 0.3.1 |
+| --- | --- | --- |
+| **a table of 1,700², by the command** | 1.49, 1.41, 1.39 | 1.60, 1.46, 1.61 |
+| in Python | 1.58, 1.92, 1.46 | 1.64, 1.66, 1.70 |
+| **over HTTP** | 0.80, 0.86, 0.74 | 0.86, 0.91, 1.03 |
+| a table of 15,000², by the command | 4.90, 4.83, 4.73 | 4.83, 5.47, 4.63 |
+| in Python | 5.44, 5.19, 5.21 | 5.49, 5.70, 5.19 |
+| over HTTP | 4.46, 4.69, 3.92 | 4.20, 4.56, 4.16 |
+| related pairs of 11,000 | 3.04, 2.61, 2.94 | 2.99, 3.05, 2.53 |
+
+**The small table is 0.1 to 0.2 s slower in the median,** and 0.3.1 lost all three pairs of runs by the command and over HTTP. Most of that lies in the sending. We have not found the cause. The larger jobs overlap.
+
+**Not timed:** downloads beside uploads, which no longer give way to them.
 
 Other fixes cost more, off the main job's path: [VanRaden's matrix with missing calls](arrays-that-differ.md), [finer rounding](semi-definite-matrices.md), and [the rewriting of the ledger's jobs](bugs/N2954-a-deleted-jobs-weights-stay-on-the-disk.md).

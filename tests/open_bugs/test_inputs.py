@@ -74,3 +74,21 @@ def test_a_merge_that_has_lost_its_header_and_its_rare_variants_is_asked_for_its
     path = write(replace(data, calls=calls), tmp_path / "merged.bed")
     assert np.array_equal(codes(open_source(path, absent="merged")), data.calls)
     require_right_or_refused(lambda: open_source(path, missing="pairwise"), data.calls)
+
+
+@open_bug("N3185")
+def test_one_file_that_was_filtered_by_frequency_is_not_taken_for_a_merge(tmp_path):
+    rng, samples, sites = np.random.default_rng(0), 60, 8000
+    calls = rng.binomial(2, 0.5 * 1000 ** -rng.random(sites), (samples, sites)).astype(np.uint8)
+    calls[rng.random(calls.shape) < np.minimum(0.1 * rng.exponential(1, sites), 0.5)] = 3
+    data, frequency = (
+        replace(study(samples, sites), calls=calls),
+        (calls % 3).sum(0) / (2 * (calls < 3).sum(0)),
+    )
+    whole, common = (data.take(np.arange(samples), frequency >= least) for least in (1e-9, 0.01))
+    assert open_source(write(whole, tmp_path / "whole.bed"), missing="pairwise").samples == samples
+    try:
+        open_source(write(common, tmp_path / "common.bed"), missing="pairwise")
+    except Refused as refusal:
+        assert "--absent missing" in str(refusal)
+        raise BugShows("it is asked for its word") from refusal
