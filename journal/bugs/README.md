@@ -7,6 +7,7 @@ N was found later, and may be of any kind. [Earlier bugs](../bugs.md) are in one
 
 | | bug | found by |
 | --- | --- | --- |
+| N3185 | [One file that was filtered by allele frequency is taken for a merge](N3185-a-file-filtered-by-frequency-is-taken-for-a-merge.md) | a testing model |
 | N3183 | [An upload of about half the store's free room holds up everybody's jobs](N3183-a-large-upload-holds-up-all-jobs.md) | a run on 96 machines |
 | R3292 | [Two faulty machines, or whoever takes over a worker, can get a wrong result accepted](R3292-two-faulty-machines-pass-the-check.md) | reading |
 | N3291 | [What another program changes in a download's draft gets the final name](N3291-a-changed-draft-gets-the-final-name.md) | a reviewing model |
